@@ -6,6 +6,7 @@
 //! never wait for idle ones.
 
 use std::cell::Cell;
+use std::mem::discriminant;
 use std::time::Duration;
 
 use super::Tails;
@@ -17,6 +18,8 @@ const MIN_PERMIT_RATE: f64 = 1_000.0;
 const ROTATION_PERMIT_RATE: f64 = 250.0;
 /// The most unused permits beyond those of one tick, and the most that active readers may overdraw.
 const BURST_PERMIT_COUNT: f64 = 100.0;
+/// A stop begins at the lowest rate, because the other nodes are then taking over its leaderships and subscriptions.
+const SLOW_START_TIME: Millis = 3_000;
 /// Bounds the rate at and after a deadline.
 const MIN_REMAINING_TIME: Duration = Duration::from_millis(200);
 /// A reader is active for this long after a change of its stream.
@@ -42,6 +45,8 @@ pub enum TailPolicy {
 #[derive(Default)]
 pub(super) struct Reconnects {
     policy: TailPolicy,
+    /// When the kind of `policy` last changed.
+    policy_time: Millis,
     /// Negative after an overdraft, or after the end of a response with many tails.
     permit_count: Cell<f64>,
     refill_time: Millis,
@@ -51,6 +56,10 @@ pub(super) struct Reconnects {
 }
 
 impl Reconnects {
+    pub fn is_ending_all(&self) -> bool {
+        matches!(self.policy, TailPolicy::EndAll { .. })
+    }
+
     fn try_take_permits(&self, tail_count: usize, min_permit_count: f64) -> bool {
         let has_permit = self.permit_count.get() > min_permit_count;
         if has_permit {
@@ -62,6 +71,9 @@ impl Reconnects {
 
 impl Tails {
     pub fn set_policy(&mut self, policy: TailPolicy) {
+        if discriminant(&policy) != discriminant(&self.reconnects.policy) {
+            self.reconnects.policy_time = self.now;
+        }
         self.reconnects.policy = policy;
     }
 
@@ -93,13 +105,19 @@ impl Tails {
         let rate = match self.reconnects.policy {
             TailPolicy::Keep => ROTATION_PERMIT_RATE,
             TailPolicy::EndActive => MIN_PERMIT_RATE,
+            TailPolicy::EndAll { remaining_time }
+                if self.now < self.reconnects.policy_time + SLOW_START_TIME
+                    && remaining_time.as_millis() > 2 * u128::from(SLOW_START_TIME) =>
+            {
+                MIN_PERMIT_RATE
+            }
             TailPolicy::EndAll { remaining_time } => MIN_PERMIT_RATE
                 .max(self.readers.len() as f64 / remaining_time.max(MIN_REMAINING_TIME).as_secs_f64()),
         };
         let elapsed_time = self.now - std::mem::replace(&mut self.reconnects.refill_time, self.now);
         let new_count = rate * elapsed_time as f64 / 1000.0;
         self.reconnects.permit_count.update(|count| count.min(BURST_PERMIT_COUNT) + new_count);
-        if matches!(self.reconnects.policy, TailPolicy::EndAll { .. }) {
+        if self.reconnects.is_ending_all() {
             self.wake_leaving_readers(self.reconnects.permit_count.get() as usize);
         } else {
             self.reconnects.pass_slots = Vec::new();

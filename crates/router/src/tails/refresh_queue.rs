@@ -13,6 +13,8 @@ use crate::config::Millis;
 
 /// 50,000 refreshes per second.
 const TOKENS_PER_TICK: usize = 1000;
+/// A stopping node loses the subscriptions of all its routed readers at once, and the new leaders are busiest then.
+const STOPPING_TOKENS_PER_TICK: usize = 400;
 /// Divided among the groups that have refreshes.
 const TOTAL_CONCURRENCY: usize = 4096;
 /// With fewer such groups, the rest is kept for others, unless the cluster has none.
@@ -48,8 +50,8 @@ pub(super) struct RefreshQueue {
 }
 
 impl RefreshQueue {
-    pub fn refill_tokens(&mut self) {
-        self.used_token_count = 0;
+    pub fn refill_tokens(&mut self, is_stopping: bool) {
+        self.used_token_count = if is_stopping { TOKENS_PER_TICK - STOPPING_TOKENS_PER_TICK } else { 0 };
     }
 
     pub fn has_ready_work(&self) -> bool {
@@ -160,7 +162,7 @@ mod tests {
                 );
             }
             let streams = std::iter::from_fn(|| {
-                queue.refill_tokens();
+                queue.refill_tokens(false);
                 queue.start_refresh(3072)
             });
             assert_eq!(streams.filter(|stream| stream.group == GroupId(0)).count(), expected_count);

@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tailwater_router::{TICK_INTERVAL, Tail, TailPolicy};
-use tailwater_types::{NodeId, NodeRoute, RouteMap, StreamOffset, TailEvent};
+use tailwater_types::{Message, NodeId, NodeRoute, RouteMap, StreamOffset, TailEvent};
 
 use crate::harness::*;
 use crate::tails::open_tails;
@@ -78,6 +78,22 @@ fn end_tails_at_an_even_rate_until_the_deadline() {
     let counts = readers.count_endings(3);
     assert!(counts.iter().all(|count| (1_800..=2_200).contains(count)), "{counts:?}");
     assert!(readers.tails.len() <= 200, "{} tails remain", readers.tails.len());
+}
+
+#[test]
+fn start_slowly_before_a_distant_deadline() {
+    let counts = Readers::open(Harness::new(), 11_000).count_endings(7);
+    assert!(counts[..3].iter().all(|&count| count <= 1_150), "{counts:?}");
+    assert!(counts[3..].iter().all(|count| (1_700..=2_100).contains(count)), "{counts:?}");
+}
+
+#[test]
+fn resubscribe_more_slowly_while_stopping() {
+    let Readers { mut harness, tails: _tails, .. } = Readers::open(Harness::new(), 1_000);
+    harness.router.set_tail_policy(DISTANT_DEADLINE);
+    harness.advance_time(20);
+    harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GROUP });
+    assert_eq!((0..50).flat_map(|_| harness.take_requests()).count(), 400);
 }
 
 #[test]
