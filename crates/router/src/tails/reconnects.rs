@@ -107,7 +107,7 @@ impl Tails {
             TailPolicy::EndActive => MIN_PERMIT_RATE,
             TailPolicy::EndAll { remaining_time }
                 if self.now < self.reconnects.policy_time + SLOW_START_TIME
-                    && remaining_time.as_millis() > 2 * u128::from(SLOW_START_TIME) =>
+                    && remaining_time.as_millis() > u128::from(SLOW_START_TIME) =>
             {
                 MIN_PERMIT_RATE
             }
