@@ -19,6 +19,7 @@ the unacknowledged values of the loop's producers on its stream as cancelled.
 
 **Cost.** Such a producer fails with `producer_cancelled`, also if the cancelled task was an unrelated one.
 
-**What remains.** A coroutine that waits for another thread's read, as with `Future.result()`, blocks its loop without the client's knowledge. That read still waits for its retry timeout.
+**What remains.** A coroutine that waits for another thread's read, as with `Future.result()`, blocks its loop without the client's knowledge. Beside a cancelled call in a `with` block,
+that read still waits for its retry timeout. Beside any other producer of that loop and stream, it waits 1 s.
 
 **Test.** `test_blocking_read_in_coroutine` in `clients/python/tests/test_cancellation.py`.

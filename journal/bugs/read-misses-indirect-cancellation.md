@@ -35,6 +35,7 @@ something else. In Rust, `abort` returns before the runtime drops the task.
 **Cost.** A read beside a running producer of its own process starts up to one append later, and 1 s later if that producer is stalled. In Python it also takes 16 iterations, and each value
 costs about 0.3 µs more. Reads of other streams only look up the name, and a listing scans the names that have producers.
 
-**What no read can cover.** A task that passes values after its cancellation, as in a `finally` block, or below more than 15 levels of tasks, looks like any running producer. Such a task must be awaited.
+**What no read can cover.** A task that passes values after its cancellation, as in a `finally` block, or below more than 15 levels of tasks, looks like any running producer.
+So does one whose thread is blocked for over 1 s. Such a task must be awaited.
 
 **Tests.** The last tests of `clients/python/tests/test_cancellation.py`, and the two with `aborted` in their names in `crates/client/tests/retries.rs`.

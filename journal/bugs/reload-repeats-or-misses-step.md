@@ -1,3 +1,5 @@
+**Status: open** for one kind of regeneration (see "What remains"), and otherwise fixed.
+
 # A reload during an unanswered request repeated its step, or missed its response
 
 **Found by** the AI SDK's stress test, which then skipped such reloads. An independent tester (a model) pointed out that the repetition is not unavoidable.
@@ -39,6 +41,21 @@ the page adds the question, and removes what an edit has replaced.
 **What remains.** Both cases need a response that ends before a lookup finds it, and the next load of the saved messages shows it.
 
 - The route ignores `finished=true`. A page then has the same inputs as after a request that never arrived, and its only other action is the `POST`, which would run twice. So no client can fix this.
-- The response regenerates one that this tab has not read. Their headers are equal, so the page could show the replaced answer, and shows neither.
+- The response regenerates one that this tab has not read. Their headers are equal, so the page could show the replaced answer, and shows neither. The replaced message's ID would
+  separate them only if the route sets it. A test of this case is marked `todo`.
+
+## What the restored reloads found
+
+The simulation (`simulated-conversations.js`) showed four faults of the first version, each in about one conversation of 1,000 or fewer. All needed a second chat on the reloaded page.
+
+| Fault | Remedy |
+|---|---|
+| The first chat's response ended the page's knowledge of the question, so the second kept the text from before the edit | Any chat that has read nothing gets the question, until the next turn |
+| A slow lookup named the previous response after the other chat had found the new one, and a tool ran twice | That lookup is repeated |
+| A remount kept the answer that a regeneration had replaced | A resumption records the messages that it removes |
+| A chat that was one step behind requested the step that the other had resumed, and a tool ran twice | It joins that response |
+
+Two more differences came from the simulation, which ended when an unmount cleared its last timer. Before the fix, 22 of 100 conversations differed. Afterwards, 0 of 7,500 did,
+with four versions of the SDK, and 0 of 300 on a real cluster.
 
 **Tests.** `claims.test.js` and `reloads.test.js`. The stress test and its simulation reload during unanswered requests again, also of questions, edits and regenerations, which they had never done.

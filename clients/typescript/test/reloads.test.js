@@ -83,6 +83,10 @@ test("reloads during unanswered requests", TEST_OPTIONS, async (context) => {
     return { routes, savedMessages, request: await routes.interceptRequest(() => sendRequest(chat, routes)) };
   }
   const sendQuestion = (chat) => chat.sendMessage({ text: "q2" });
+  const regenerateInNewTab = (chat, routes) => {
+    sessionStorage.removeItem(`tailwater-request/${chat.id}`);
+    return routes.loadPage(chat.messages).regenerate();
+  };
   const sendEdit = (chat) => chat.sendMessage({ text: "edited", messageId: chat.messages[0].id });
 
   await context.test("a reloaded page gets the response to an unanswered request", async () => {
@@ -162,16 +166,26 @@ test("reloads during unanswered requests", TEST_OPTIONS, async (context) => {
 
   for (const isPreviousResponseKnown of [true, false]) {
     await context.test(`a replaced answer does not return, known = ${isPreviousResponseKnown}`, async () => {
-      const { routes, request } = await startSecondTurn((chat, routes) => {
-        if (isPreviousResponseKnown) return chat.regenerate();
-        sessionStorage.removeItem(`tailwater-request/${chat.id}`);
-        return routes.loadPage(chat.messages).regenerate();
-      });
+      const { routes, request } = await startSecondTurn(
+        isPreviousResponseKnown ? (chat) => chat.regenerate() : regenerateInNewTab,
+      );
       const chat = routes.loadPage(request.messages);
       assert.equal(await resumeTexts(chat), "q1");
       await chat.stop();
     });
   }
+
+  await context.test(
+    "a page gets the finished regeneration of an answer that its tab has not read",
+    { todo: "see journal/bugs/reload-repeats-or-misses-step.md" },
+    async (subtest) => {
+      const { routes, request } = await startSecondTurn(regenerateInNewTab);
+      await routes.completeResponse(request);
+      const chat = routes.loadPage(request.messages);
+      subtest.after(() => chat.stop());
+      assert.equal(await resumeTexts(chat), "q1,a2");
+    },
+  );
 
   await context.test("a question that exceeds the quota costs only its restoration", async (subtest) => {
     const { setItem } = sessionStorage;
