@@ -87,7 +87,7 @@ before it, a restart suspects the replicas that have rejoined too.
 
 - A position has no generations if its node runs release 0.3, or died within one round trip of a lost list. A rejoined directory then counts as outdated if it never saw that position before.
 - An observer that stays silent until the recovery has run shows nothing, like a dead one.
-- A drill that recovers undetected snapshots leaves no sign of a copy. If it has also published a position for one of the two remaining originals, their recovery cuts the last entries.
+- Below cluster version 8, a drill that recovers undetected snapshots [can make the originals' recovery cut their last entries](bugs/recovery-after-drill-on-snapshot-cuts-appends.md).
 - Snapshots of a majority count as originals after a recovery from copies. The log that this recovery [has kept](copy-before-erasure.md#what-a-second-recovery-keeps) refutes their replaced entries:
   `cut_overwritten_append_on_snapshots_from_before_recovery_from_copies` fails only if that log is ignored. They still keep such an entry if release 0.3 ran that recovery, or if its copies precede the replacement too.
   The snapshots are then equal to originals beside a drill, as [in a superseded cluster](bugs/recovery-of-snapshots-keeps-replaced-append.md).

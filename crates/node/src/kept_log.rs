@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tailwater_raft::{LogEvidence, get_epoch};
-use tailwater_types::{GroupId, LogIndex, LogPosition, Term};
+use tailwater_types::{GroupId, LogIndex, LogPosition, NodeId, Term};
 
 /// The log of each group of one recovery.
 pub(crate) type KeptLogs = BTreeMap<GroupId, KeptLog>;
@@ -19,11 +19,22 @@ pub(crate) struct KeptLog {
     pub term_ends: Vec<LogPosition>,
     /// The highest term of the replicas that the recovery has reached.
     pub last_term: Term,
+    /// The term and the last entry of each of those replicas that it has presumed to be current.
+    pub current_replicas: BTreeMap<NodeId, (Term, LogPosition)>,
+}
+
+fn get_last_entry(log: &LogEvidence) -> LogPosition {
+    log.term_ends.last().copied().unwrap_or_default()
 }
 
 impl KeptLog {
-    /// `kept_index` is the plan's `committed_index`.
-    pub(crate) fn new(survivor: &LogEvidence, kept_index: Option<LogIndex>, last_term: Term) -> Self {
+    /// `kept_index` is the plan's `committed_index`. `logs` has all reachable replicas of the group.
+    pub(crate) fn new(
+        survivor: &LogEvidence,
+        kept_index: Option<LogIndex>,
+        logs: &[(NodeId, &LogEvidence)],
+    ) -> Self {
+        let current_logs = logs.iter().filter(|(_, log)| log.last_counted.is_some() && !log.is_outdated);
         let last_index = kept_index.unwrap_or(LogIndex::MAX).max(survivor.commit_index);
         let term_count = survivor.term_ends.partition_point(|end| end.index < last_index) + 1;
         let term_ends = survivor.term_ends.iter().take(term_count);
@@ -31,8 +42,19 @@ impl KeptLog {
             term_ends: term_ends
                 .map(|end| LogPosition { index: end.index.min(last_index), ..*end })
                 .collect(),
-            last_term,
+            last_term: logs.iter().map(|(_, log)| log.term).fold(survivor.term, Term::max),
+            current_replicas: current_logs
+                .map(|(node, log)| (*node, (log.term, get_last_entry(log))))
+                .collect(),
         }
+    }
+
+    /// Returns whether `log` has all that this recovery found on `node`. The recovery ended that directory's part in the
+    /// epoch, so its later positions do not show that `log` lacks anything.
+    pub(crate) fn shows_current(&self, node: NodeId, log: &LogEvidence) -> bool {
+        self.current_replicas.get(&node).is_some_and(|&(term, last_entry)| {
+            get_epoch(log.term) == get_epoch(term) && log.term >= term && get_last_entry(log) >= last_entry
+        })
     }
 
     /// Returns the index after which the log of `survivor` may conflict with this one.
@@ -84,8 +106,9 @@ mod tests {
 
     #[test]
     fn find_shared_index_only_of_log_that_may_conflict() {
-        let kept_log =
-            KeptLog::new(&build_evidence(3, &[(2, 5), (4, 9), (6, 10)]), Some(LogIndex(7)), Term(7));
+        let survivor = LogEvidence { term: Term(6), ..build_evidence(3, &[(2, 5), (4, 9), (6, 10)]) };
+        let voter = LogEvidence { term: Term(7), ..build_evidence(3, &[(2, 5)]) };
+        let kept_log = KeptLog::new(&survivor, Some(LogIndex(7)), &[(NodeId(2), &voter)]);
         for (commit_index, term_ends, expected_index) in [
             (3, &[(2, 5), (4, 7), (5, 9)][..], None),
             (3, &[(2, 5), (4, 6), (5, 9)], Some(6)),
@@ -105,8 +128,26 @@ mod tests {
     }
 
     #[test]
+    fn show_only_replica_as_current_that_has_lost_nothing_since() {
+        let log = LogEvidence { last_counted: Some(LogPosition::default()), ..build_evidence(3, &[(2, 5)]) };
+        let outdated_log = LogEvidence { is_outdated: true, ..log.clone() };
+        let kept_log = KeptLog::new(&log, None, &[(NodeId(1), &log), (NodeId(2), &outdated_log)]);
+        for (node, term, last_index, is_current) in [
+            (1, 9, 5, true),
+            (1, 10, 6, true),
+            (1, 8, 5, false),
+            (1, 9, 4, false),
+            (1, 1 << 32, 5, false),
+            (2, 9, 5, false),
+        ] {
+            let log = LogEvidence { term: Term(term), ..build_evidence(3, &[(2, last_index)]) };
+            assert_eq!(kept_log.shows_current(NodeId(node), &log), is_current, "node {node}: {log:?}");
+        }
+    }
+
+    #[test]
     fn ignore_log_of_later_epoch() {
-        let kept_log = KeptLog::new(&build_evidence(7, &[(1 << 32, 8)]), None, Term(1 << 32));
+        let kept_log = KeptLog::new(&build_evidence(7, &[(1 << 32, 8)]), None, &[]);
         let log = build_evidence(3, &[(2, 5)]);
         assert_eq!(kept_log.find_shared_index(&log, [&log].into_iter()), None);
     }

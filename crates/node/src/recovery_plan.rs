@@ -215,16 +215,24 @@ fn plan_group(
         |node: &NodeId| is_voter(membership, *node) && matches!(get_trust(*node), None | Some(Trust::Lost));
     let missing_voters = get_members(membership).into_iter().filter(is_missing).collect();
     let logs = replicas.filter(|(_, replica)| replica.epoch == best.epoch);
-    let logs: Vec<_> = logs.map(|(node, replica)| (node, replica.evidence.clone())).collect();
+    let mut logs: Vec<_> = logs.map(|(node, replica)| (node, replica.evidence.clone())).collect();
+    let kept_logs = kept_logs.iter().filter_map(|kept_logs| kept_logs.get(&group));
+    // An earlier recovery may have been a drill on snapshots, which leaves no sign of a copy.
+    let mut original_nodes = Vec::new();
+    for (node, log) in &mut logs {
+        let is_unchanged = kept_logs.clone().any(|kept_log| kept_log.shows_current(*node, log));
+        log.is_outdated &= !is_unchanged;
+        original_nodes.extend((is_unchanged || get_saved_trust(*node) != Some(Trust::Lost)).then_some(*node));
+    }
     let kept_index =
-        find_kept_index_beside_suspects(membership, &logs, |node| get_saved_trust(node) != Some(Trust::Lost));
+        find_kept_index_beside_suspects(membership, &logs, |node| original_nodes.contains(&node));
     // The operator discards the later directories of a superseded cluster. Without them, an election would keep the
     // most complete log, once each unreachable voter has an empty disk.
     let can_elect_with_empty_disks =
         can_elect_unanimously(membership, |node| get_saved_trust(node).or(Some(Trust::Lost)));
     let keeps_whole_log = has_quorum || (is_superseded && can_elect_with_empty_disks);
     // An earlier recovery may have served its own entries. Only an irreplaceable entry may conflict with those.
-    let shared_index = (kept_logs.iter().filter_map(|kept_logs| kept_logs.get(&group)))
+    let shared_index = kept_logs
         .filter_map(|kept_log| kept_log.find_shared_index(&best.evidence, logs.iter().map(|(_, log)| log)))
         .min();
     let max_kept_index = (shared_index.filter(|_| !has_quorum))

@@ -14,7 +14,7 @@ use crate::kept_log::{KeptLog, KeptLogs};
 use crate::recovery_plan::{GroupRecovery, Reports};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWKL", version: 2, corruption_message: "it is damaged" };
-/// Has no [`KeptLog::last_term`], and is written before [`ClusterVersion::RELEASE_0_4_FINAL`].
+/// Has only [`KeptLog::term_ends`], and is written before [`ClusterVersion::RELEASE_0_4_FINAL`].
 const FORMAT_1: FileFormat = FileFormat { version: 1, ..FORMAT };
 
 fn encode_kept_logs(kept_logs: &KeptLogs, version: ClusterVersion) -> Vec<u8> {
@@ -26,7 +26,9 @@ fn encode_kept_logs(kept_logs: &KeptLogs, version: ClusterVersion) -> Vec<u8> {
 
 fn decode_kept_logs(content: &[u8]) -> Result<KeptLogs, String> {
     let Ok(logs) = FORMAT_1.decode::<Vec<_>>(content) else { return FORMAT.decode(content) };
-    let build_log = |(group, term_ends)| (group, KeptLog { term_ends, last_term: Term(u64::MAX) });
+    let build_log = |(group, term_ends)| {
+        (group, KeptLog { term_ends, last_term: Term(u64::MAX), current_replicas: Default::default() })
+    };
     Ok(logs.into_iter().map(build_log).collect())
 }
 
@@ -48,9 +50,11 @@ impl RecoveryRecords {
     ) -> Result<(), RecoveryError> {
         let build_log = |planned: &GroupRecovery| {
             let survivor = reports.get(&planned.survivor)?.get(&planned.group)?;
-            let replicas = reports.values().filter_map(|replicas| replicas.get(&planned.group));
-            let last_term = replicas.map(|replica| replica.evidence.term).max()?;
-            Some((planned.group, KeptLog::new(&survivor.evidence, planned.committed_index, last_term)))
+            let logs = reports
+                .iter()
+                .filter_map(|(node, replicas)| Some((*node, &replicas.get(&planned.group)?.evidence)));
+            let logs: Vec<_> = logs.collect();
+            Some((planned.group, KeptLog::new(&survivor.evidence, planned.committed_index, &logs)))
         };
         let version = self.node.versions.get_cluster_version();
         let content = encode_kept_logs(&groups.iter().filter_map(build_log).collect(), version);
@@ -86,8 +90,14 @@ mod tests {
     #[test]
     fn save_last_term_only_from_its_cluster_version_on() {
         let term_ends = vec![LogPosition { term: Term(2), index: LogIndex(5) }];
-        let logs =
-            KeptLogs::from([(GroupId(7), KeptLog { term_ends: term_ends.clone(), last_term: Term(3) })]);
+        let logs = KeptLogs::from([(
+            GroupId(7),
+            KeptLog {
+                term_ends: term_ends.clone(),
+                last_term: Term(3),
+                current_replicas: Default::default(),
+            },
+        )]);
         for (version, expected_term) in
             [(ClusterVersion::RELEASE_0_4, u64::MAX), (ClusterVersion::RELEASE_0_4_FINAL, 3)]
         {

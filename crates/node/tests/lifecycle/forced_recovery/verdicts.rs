@@ -192,6 +192,38 @@ fn keep_acknowledged_append_of_original_after_recovered_drill() {
     }
 }
 
+/// The drill leaves no sign of a copy, and its position outdates one of the two remaining originals.
+#[test]
+fn keep_acknowledged_append_of_original_after_recovered_drill_on_snapshot() {
+    for is_holder_drilled in [true, false] {
+        run_test(async |mut launcher| {
+            let (mut machines, mut processes) = create_tiered_cluster(&mut launcher).await;
+            let leader_index = find_leader_index(&processes).await;
+            let leader = processes.remove(leader_index);
+            let drilled_id = get_node_id(&processes[usize::from(!is_holder_drilled)]);
+            processes.pop();
+            let end = append_text(&leader, "last").await.unwrap();
+            drop((leader, processes));
+            let snapshot = &snapshot_machines(&machines)[drilled_id as usize - 1];
+            let drill = launcher.start_node(drilled_id, snapshot).unwrap();
+            sleep(Duration::from_secs(3)).await;
+            recover_groups(&drill).await;
+            sleep(Duration::from_secs(20)).await;
+            drop(drill);
+
+            machines[leader_index] = Machine::default();
+            let originals = launcher.start_nodes(&machines);
+            sleep(Duration::from_secs(5)).await;
+            recover_groups(&originals[0]).await;
+            let tail_offset = get_stream_info(&originals[0], 0).await.tail_offset;
+            assert_eq!(
+                tail_offset, end.offset,
+                "an acknowledged append is cut; is_holder_drilled: {is_holder_drilled}"
+            );
+        });
+    }
+}
+
 /// The leader's snapshot has an append that the other voters replace before the first recovery.
 fn assert_overwritten_append_is_cut_on_snapshots(is_recovered_from_copies: bool) {
     run_test(async |mut launcher| {
