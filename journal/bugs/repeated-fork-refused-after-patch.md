@@ -11,5 +11,6 @@
 Letting it match any expiry would have needed no stored bit, but would confirm a fork that another client has created with a much shorter TTL.
 
 **Cost.** Cluster version 7. The bit shares a byte with another flag. A fork from an earlier version lacks it, and is still compared with the source's current expiry.
+That cannot be fixed: its row equals that of a fork which another client has created with that expiry stated, beside a source that always had the current one, and the request must then get 409.
 
 **Test.** `match_inherited_expiry_after_the_source_has_changed` in `crates/streams`.
