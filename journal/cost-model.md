@@ -128,11 +128,11 @@ would save about as much, but a restore would lose 15 s more.
 |---|---|
 | Flush, merge and idle sweep (measured) | 773 |
 | Followers' HEADs | 106 |
-| Heartbeats, their listings, and WAL positions | 19 |
+| Heartbeats every 5 s, their listings, each node's reads of them, and WAL positions | 40 |
 | Sweep at its full rate, and a reference list in each of its intervals | 44 + 66 |
 | Two rewrites of each object for expiry | 52 |
 | Every object in each of 5.4 rounds | 366 |
-| **Sum** | **1,426** |
+| **Sum** | **1,447** |
 
 `tests/soak/soak.py target/release/tailwater --duration 1500 --rate 2000` turns the data over 60 times, under kills and store faults. On a
 busy 32-core virtual machine, a release 0.1 node with a budget of 256 MiB [grew](memory-budget.md#what-still-grew) from 160 to 207 MiB;

@@ -14,13 +14,22 @@ A coordinator that finds a later heartbeat of its own session is `superseded`. A
 **Second fix** (fa9f819). Uploads are create-only, and a node looks for its last heartbeat before each deletion. A store that refuses `If-None-Match` costs one failed upload
 in each run, and a HEAD before each later one. `overwrite_nothing_in_memory_snapshot` and `delete_nothing_in_memory_snapshot_from_before_last_heartbeat` pass. There is no record of a run without that fix.
 
-**What remains.** The copy [reuses offsets, and can delete uploads that no heartbeat follows](undetectable-copies.md).
+**Third fix.** The copy can still delete an upload that no heartbeat follows, but the original no longer loses it. A node looks for an object, and so may trim its segments, only once a heartbeat has reported the commit.
+If the copy deletes the object before that heartbeat, the lookup misses it, and the leader uploads it again. After it, the copy's check finds the heartbeat. Before, the lookup followed the commit at once, and the trim
+ten minutes later relied on it. This is the first option below, with its two objections answered differently: a node does not wait while it needs space, is cut off from the store, or has heard no coordinator for 30 s, and
+never for over two minutes. The race of a late DELETE stays.
 
-**Why that stays.** Take the snapshot while an upload is uncommitted. In the original, the leader commits it, and the nodes trim its segments. In the copy,
+That costs each node one GET for each heartbeat, and a trim or the discovery of a missing object about 7 s. The first version also waited without a coordinator, and failed `detect_rollback_without_coordinator`.
+`repair_upload_that_memory_snapshot_deletes_before_next_heartbeat` fails without the fix. It deletes the object itself, because two runs of one test cannot share a bucket at the same time.
+
+**What remains.** The copy [reuses offsets](undetectable-copies.md). Its deletion loses bytes if the original did not wait, or if the DELETE arrives after both the heartbeat and the lookup, although its check preceded them.
+`keep_upload_that_no_heartbeat_follows_beside_memory_snapshot` shows the deletion itself, and is still expected to fail.
+
+**Why the deletion stays.** Take the snapshot while an upload is uncommitted. In the original, the leader commits it, and the nodes trim its segments. In the copy,
 the leader crashes first, so the object is an orphan, which erasure must delete by its deadline. The copy's memory, disks and bucket equal those of a single cluster
-with that crash. So the original must write to the bucket between the commit and the trim, and the store must order that write against the deletion. These options were considered by reasoning only:
+with that crash. So the original must write to the bucket between the commit and the trim, and the store must order that write against the deletion. Only the first of these options was built:
 
-| Option | Why it was not built |
+| Option | Objection |
 |---|---|
 | Trim only uploads that a heartbeat has followed | Trims would need the metadata group, so appends would stop at the hot budget without it. It is also unsound: the copy's DELETE can arrive after its check, the heartbeat and the trim |
 | Random keys, and a log entry for each key before its upload, so that a copy deletes only keys from its own log | The upload in the argument has that entry in both logs. It narrows the loss, and costs a commit for each upload |

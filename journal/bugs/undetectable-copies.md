@@ -27,15 +27,19 @@ Each row pairs the harmful execution with one in which the system must act as it
 | `cluster claim-bucket` runs on a copy beside an idle cluster of release 0.1 | It runs after that cluster has moved | An idle 0.1 cluster sends no request to the bucket, and its code cannot change |
 | `cluster recover` runs on a copy of one node while the original is stopped, which is fenced afterwards | The other nodes were lost, the survivor moved, and its old machine returns with them | The recovered cluster has told clients that each stream is closed, so the old voters must not append. The original keeps its logs, and a second recovery returns its committed bytes |
 | A recovery cuts an acknowledged append that the survivor holds without knowing of its commit | The lost majority replaced that entry, and clients read other bytes at its offset | The survivor's log is equal in both. A leader would have to make each commit durable on every voter before its answer, so one dead node would stop all appends. The entry is exported instead. The window is [now under a second](idle-group-records-no-commit.md) |
-| A snapshot with the machines' memory deletes an upload that the original has committed and trimmed since its last heartbeat | The cluster pauses, and the leader crashes before the commit. Erasure must delete the upload | Memory, disks and bucket are equal, because a commit and a trim write nothing to the bucket. [The options](memory-snapshot-shares-session.md) all add such a write |
+| A snapshot with the machines' memory deletes an upload that the original has committed since its last heartbeat | The cluster pauses, and the leader crashes before the commit. Erasure must delete the upload | Memory, disks and bucket are equal, because a commit writes nothing to the bucket. The original now normally [keeps its local copy until a heartbeat](memory-snapshot-shares-session.md), and repeats the upload |
 
 The first two rows also cover a survivor of a recovery whose disk was rolled back to a point after its last published position.
 
 The second row could be turned into a refusal, by making every power loss of all nodes wait for an operator. That was rejected: the operator would
 have no evidence either, and the documented return after a power loss would end.
 
-Commit indexes in the published positions would narrow the second row, and were not built. One voter's position would then suffice, where a majority's is needed now, which by estimate halves the
-window. So would twice as many publications. But one position of an interrupted drill would then also keep its original from electing leaders after a power loss.
+The second row lasts until the original's next write that reveals a snapshot: a heartbeat, or the positions of a majority of some group. Each node publishes its position every 5 s times the number of nodes,
+so a large cluster relies on heartbeats. Those followed an upload after up to half a flush interval, or 30 s by default, and now do after 5 s. With many groups, some group is always uploading, so the window is about 6 s
+instead of 31 s (calculated). A small cluster with few uploads keeps the 15 s of its positions. That costs a calculated $21 a month on 48 nodes. `write_heartbeat_within_seconds_of_upload` fails without the change.
+
+Commit indexes in the positions were not built. The cluster publishes one position in 5 s, so they would give the same window. They also need a new format, and one position of an interrupted drill would keep its original from
+electing leaders after a power loss.
 
 ## What is open without a proof
 

@@ -99,6 +99,10 @@ impl TieringHost for WorkerTieringHost<'_> {
         self.ownership.get_branch_id()
     }
 
+    fn get_live_heartbeat(&self) -> Option<tailwater_tiering::OwnerHeartbeat> {
+        self.ownership.get_live_heartbeat()
+    }
+
     fn is_bucket_suspected(&self) -> bool {
         match self.ownership.get_bucket_ownership() {
             Some(ownership) => ownership == Ownership::RolledBack,

@@ -107,6 +107,11 @@ impl ReplicaStore {
         self.get_stats().live_bytes >= self.config.get_hot_budget_bytes() / 2
     }
 
+    /// Returns whether [`Self::is_half_full`] holds, or the disk was low at the last checkpoint. Does not block.
+    pub fn needs_space(&self) -> bool {
+        self.is_half_full() || self.maintenance_schedule.lock().is_disk_low
+    }
+
     fn list_groups(&self, is_listed: impl Fn(GroupId, &MachineRecord) -> bool) -> Vec<GroupId> {
         let state = self.get_committed_state();
         let groups = state.groups.iter().map(|(group, record)| (*group, record.machine.as_ref()));

@@ -42,6 +42,7 @@ impl Timer {
 /// Tells, without the writer's lock, whether a checkpoint would free space.
 pub(crate) struct MaintenanceSchedule {
     timer: Option<Timer>,
+    pub is_disk_low: bool,
     retired_files: Vec<Weak<FileId>>,
     /// The groups that have a deferred trim or retained segments, and whether they have the former.
     deferred_groups: Vec<(GroupId, Arc<GroupRecord>, bool)>,
@@ -84,7 +85,8 @@ impl Writer {
             .filter(|(_, record, has_deferred_trim)| *has_deferred_trim || has_retained_segments(record))
             .map(|(group, record, has_deferred_trim)| (group, record.clone(), has_deferred_trim))
             .collect();
-        Ok(MaintenanceSchedule { timer: self.get_maintenance_timer()?, retired_files, deferred_groups })
+        let (timer, is_disk_low) = (self.get_maintenance_timer()?, self.is_disk_low()?);
+        Ok(MaintenanceSchedule { timer, is_disk_low, retired_files, deferred_groups })
     }
 
     /// Defers the trim of each group that has committed local segments, and no target in the queue.

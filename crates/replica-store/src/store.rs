@@ -75,7 +75,7 @@ pub struct ReplicaStore {
     /// The writer, or the message of the error that ended it.
     writer: Mutex<Result<Writer, String>>,
     committed: RwLock<Arc<CommittedState>>,
-    maintenance_schedule: Mutex<MaintenanceSchedule>,
+    pub(crate) maintenance_schedule: Mutex<MaintenanceSchedule>,
     /// See [`Self::take_first_expiry_times`].
     first_expiry_times: Mutex<BTreeMap<GroupId, DueTimes>>,
     pub(crate) row_store: Arc<dyn RowStore>,

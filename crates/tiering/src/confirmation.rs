@@ -3,6 +3,7 @@
 //! If a leader has uploaded to another bucket, the other replicas therefore keep the bytes. A node that cannot
 //! rely on its own bucket also asks the group's other voters to look in theirs.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use tailwater_streams::list_objects;
 use tailwater_types::{GroupId, ObjectDescriptor, Priority, SegmentId};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::heartbeat_wait::HeartbeatWait;
 use crate::{TieringContext, TieringHost};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -48,22 +50,24 @@ struct Retry {
 /// Never returns.
 pub(crate) async fn confirm_objects(host: &impl TieringHost, context: &Arc<TieringContext>) {
     let mut retries = FxHashMap::<(GroupId, PassKind), Retry>::default();
+    let mut heartbeat_wait = HeartbeatWait::default();
     loop {
         sleep(POLL_INTERVAL).await;
         if host.is_bucket_suspected() {
             context.replicas.clear_confirmations();
             continue;
         }
-        let unchecked =
-            context.replicas.list_unchecked_groups().into_iter().map(|group| (group, PassKind::Unchecked));
-        let missing = context.replicas.list_groups_with_missing_segments();
-        let passes = unchecked.chain(missing.into_iter().map(|group| (group, PassKind::Missing)));
-        let due_passes: Vec<_> = (passes.map(|pass| (pass, retries.get(&pass).copied())))
-            .filter(|(_, retry)| retry.is_none_or(|retry| retry.time <= Instant::now()))
-            .collect();
-        let checks = stream::iter(due_passes).map(async |(pass @ (group, kind), retry)| {
+        let unchecked = heartbeat_wait.list_due_groups(host, context).await.into_iter();
+        let unchecked = unchecked.map(|(group, end_segment)| ((group, PassKind::Unchecked), end_segment));
+        let missing = context.replicas.list_groups_with_missing_segments().into_iter();
+        let passes = unchecked.chain(missing.map(|group| ((group, PassKind::Missing), SegmentId(u64::MAX))));
+        let due_passes: Vec<_> = (passes
+            .map(|(pass, end_segment)| (pass, end_segment, retries.get(&pass).copied())))
+        .filter(|(.., retry)| retry.is_none_or(|retry| retry.time <= Instant::now()))
+        .collect();
+        let checks = stream::iter(due_passes).map(async |(pass @ (group, kind), end_segment, retry)| {
             let next_segment = retry.map_or(SegmentId(0), |retry| retry.next_segment);
-            (pass, run_pass(host, context, group, kind, next_segment).await)
+            (pass, run_pass(host, context, group, kind, next_segment..end_segment).await)
         });
         let mut results = checks.buffer_unordered(MAX_CONCURRENT_GROUPS);
         while let Some((pass, result)) = results.next().await {
@@ -77,14 +81,15 @@ pub(crate) async fn confirm_objects(host: &impl TieringHost, context: &Arc<Tieri
 }
 
 /// Looks up the next [`OBJECTS_PER_PASS`] objects of `group`. Unless all exist, returns the segment at which it has
-/// ended. The missing segments take turns, from `next_segment`.
+/// ended. The missing segments take turns, from the start of `bounds`. The unchecked ones end with `bounds`.
 async fn run_pass(
     host: &impl TieringHost,
     context: &Arc<TieringContext>,
     group: GroupId,
     kind: PassKind,
-    next_segment: SegmentId,
+    bounds: Range<SegmentId>,
 ) -> Result<(), SegmentId> {
+    let next_segment = bounds.start;
     if host.is_bucket_suspected() {
         return Err(next_segment);
     }
@@ -98,6 +103,7 @@ async fn run_pass(
             next_range.or(ranges.first().cloned()).unwrap_or_default()
         }
     };
+    segments.end = segments.end.min(bounds.end).max(segments.start);
     let task_view = view.clone();
     let list = move || list_objects(&task_view, segments.start, OBJECTS_PER_PASS);
     let Ok(mut objects) = context.executor.run(Priority::Background, list).await else {

@@ -65,6 +65,11 @@ pub trait TieringHost {
         None
     }
 
+    /// Returns the last announced heartbeat, unless the coordinator is silent, so that no other may follow.
+    fn get_live_heartbeat(&self) -> Option<crate::OwnerHeartbeat> {
+        None
+    }
+
     /// Returns whether the bucket may be rolled back, so that its objects can vanish with the return of its latest state.
     fn is_bucket_suspected(&self) -> bool {
         false

@@ -20,6 +20,7 @@ mod context;
 mod delegated_repairs;
 mod disk_space;
 mod flush;
+mod heartbeat_wait;
 mod history;
 mod host;
 #[allow(clippy::disallowed_methods, reason = "the simulator uses no real directory")]

@@ -147,6 +147,13 @@ impl BucketOwnership {
         Some(self.knowledge.lock().announced_heartbeat?.1)
     }
 
+    /// Like [`Self::get_announced_heartbeat`], unless the last announcement has expired.
+    pub(crate) fn get_live_heartbeat(&self) -> Option<OwnerHeartbeat> {
+        let announcement = self.knowledge.lock().announcement;
+        self.get_announced_heartbeat()
+            .filter(|_| announcement.is_some_and(|(_, time)| time.elapsed() < ANNOUNCEMENT_LIFETIME))
+    }
+
     /// Returns the announced heartbeat, unless the bucket has one of another copy that nothing has discarded.
     pub(crate) fn get_uncontested_heartbeat(&self) -> Option<OwnerHeartbeat> {
         let is_uncontested = matches!(

@@ -72,7 +72,7 @@ impl Branch {
     }
 }
 
-/// The part of a [`crate::HeartbeatChain`] that only a restore uses.
+/// The part of a [`crate::HeartbeatChain`] that a restore and the confirmation of objects use.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct UploadHistory {
     current: Branch,
@@ -99,6 +99,12 @@ impl UploadHistory {
     /// Returns whether `group` has been available.
     pub(crate) fn has_group(&self, group: GroupId) -> bool {
         self.current.progress.contains_key(&group)
+    }
+
+    /// Returns the first segment of `group` that is not known to be in a committed object of `epoch` or a later one.
+    pub(crate) fn get_first_uncommitted_segment(&self, group: GroupId, epoch: u32) -> SegmentId {
+        let progress = self.current.progress.get(&group).filter(|progress| progress.epoch >= epoch);
+        progress.map_or(SegmentId(0), |progress| progress.first_uncommitted_segment)
     }
 
     /// Begins `branch_id`, unless it is the current branch.

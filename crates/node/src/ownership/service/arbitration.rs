@@ -31,6 +31,8 @@ const MAX_QUERY_COUNT: usize = 4;
 const MISSING_HEARTBEAT_LIFETIME: Duration = Duration::from_secs(15);
 /// Of the time between two listings, at most this counts, so that an outage shortens no delay.
 const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(5);
+/// An upload is followed by a heartbeat within this time. Until then, no trim follows it, and it reveals no snapshot of all disks.
+const MAX_PROGRESS_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 enum CheckError {
@@ -238,7 +240,8 @@ impl Arbitration<'_> {
         let is_restoring = descriptor.restore_source.is_some()
             && !heartbeat_chain.history.has_all_groups(descriptor.group_count);
         let has_new_progress = (is_restoring
-            || self.heartbeat_time.elapsed() >= service.node.get_flush_interval() / 2)
+            || self.heartbeat_time.elapsed()
+                >= MAX_PROGRESS_DELAY.min(service.node.get_flush_interval() / 2))
             && service.update_upload_progress(&mut heartbeat_chain.history);
         // A running peer also continues the session of a metadata group that has started on backups.
         let may_write_on_backups = if has_foreign_heartbeat {

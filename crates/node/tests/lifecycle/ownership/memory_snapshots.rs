@@ -2,23 +2,37 @@
 //!
 //! A test is deterministic, so a second run up to the same instant has the memory and the disks of the first.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use tailwater_testkit::FaultyStore;
 use tailwater_tiering::Ownership;
+use tailwater_types::{ReadRequest, ReadStart};
 use tokio::time::sleep;
 
 use super::rollback::{list_paths, replace_bucket};
+use super::undetected::append_text;
 use super::{STREAM_COUNT, wait_for_ownership};
-use crate::cluster::{Launcher, Process, run_test};
-use crate::create_streams;
+use crate::cluster::{Launcher, Process, run_test, wait_until};
 use crate::restore::copy_objects;
 use crate::restore_branches::append_and_upload;
 use crate::store_binding::{connect_faulty_store, wait_until_trimmed};
+use crate::{build_name, create_streams};
 
 /// With this `gc_interval`, a sweep precedes the coordinator's next listing.
 pub const SHORT_GC_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns a cluster whose streams are only in the bucket.
+async fn start_idle_cluster(launcher: &mut Launcher) -> (Vec<Process>, Arc<FaultyStore>) {
+    let store = connect_faulty_store(launcher);
+    let (_, processes) = launcher.create_cluster().await;
+    create_streams(&processes[0], 0..STREAM_COUNT).await;
+    wait_until_trimmed(&processes).await;
+    sleep(Duration::from_secs(6)).await;
+    (processes, store)
+}
 
 /// Takes a snapshot, and calls `run_original`. Then calls `run_copy` on the snapshot, with the bucket and the result
 /// that the original has left.
@@ -29,11 +43,7 @@ pub fn resume_memory_snapshot<T>(
 ) {
     let start_cluster = async |launcher: &mut Launcher| {
         launcher.lifecycle.gc_interval = gc_interval;
-        let store = connect_faulty_store(launcher);
-        let (_, processes) = launcher.create_cluster().await;
-        create_streams(&processes[0], 0..STREAM_COUNT).await;
-        wait_until_trimmed(&processes).await;
-        sleep(Duration::from_secs(6)).await;
+        let (processes, store) = start_idle_cluster(launcher).await;
         (processes, store, list_paths(&launcher.object_store).await)
     };
     let mut original_state: Option<(_, T, InMemory)> = None;
@@ -84,4 +94,41 @@ fn overwrite_nothing_in_memory_snapshot() {
             }
         },
     );
+}
+
+/// The test deletes the upload as a snapshot's sweep may, because no heartbeat has followed it.
+#[test]
+fn repair_upload_that_memory_snapshot_deletes_before_next_heartbeat() {
+    run_test(async |mut launcher| {
+        let (processes, store) = start_idle_cluster(&mut launcher).await;
+        let earlier_objects = copy_objects(&launcher, 0).await;
+        store.state.lock().failed_list_path = Some("owners");
+        append_text(&processes[0], "new").await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        let objects = copy_objects(&launcher, 0).await;
+        let path = objects.keys().find(|path| !earlier_objects.contains_key(path)).unwrap();
+        launcher.object_store.delete(path).await.unwrap();
+
+        store.state.lock().failed_list_path = None;
+        wait_until_trimmed(&processes).await;
+        let (name, start) = (build_name(0), ReadStart::Beginning);
+        let request = ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
+        let result = processes[0].wait_for_router().await.submit_read(request).await;
+        assert!(
+            matches!(&result, Ok(Ok(page)) if page.data.ends_with(b"new")),
+            "the append is lost: {result:?}"
+        );
+    });
+}
+
+#[test]
+fn trim_uploads_without_heartbeats_after_timeout() {
+    run_test(async |mut launcher| {
+        launcher.lifecycle.erasure_deadline = Duration::from_secs(120);
+        let (processes, store) = start_idle_cluster(&mut launcher).await;
+        store.state.lock().failed_list_path = Some("owners");
+        append_text(&processes[0], "new").await.unwrap();
+        wait_until(async || processes[0].node.get_stats().await.store.live_bytes > 0).await;
+        wait_until_trimmed(&processes).await;
+    });
 }

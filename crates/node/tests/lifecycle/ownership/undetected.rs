@@ -42,6 +42,26 @@ fn refuse_appends_on_snapshots_newer_than_all_evidence_in_bucket() {
     });
 }
 
+/// Each heartbeat reveals all earlier snapshots, whatever the size of the cluster.
+#[test]
+fn write_heartbeat_within_seconds_of_upload() {
+    run_test(async |mut launcher| {
+        launcher.flush_interval = Duration::from_secs(60);
+        let store = connect_faulty_store(&mut launcher);
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        for _ in 0..3 {
+            let object_count = copy_objects(&launcher, 0).await.len();
+            wait_until(async || copy_objects(&launcher, 0).await.len() > object_count).await;
+            store.state.lock().puts.clear();
+            sleep(Duration::from_secs(8)).await;
+            let has_heartbeat =
+                store.state.lock().puts.iter().any(|(path, _)| path.as_ref().contains("/owners/"));
+            assert!(has_heartbeat, "no heartbeat follows the upload");
+        }
+    });
+}
+
 fn assert_copies_of_running_machines_refuse_appends(copy_machine: fn(&Machine) -> Machine) {
     run_test(async |mut launcher| {
         let store = connect_faulty_store(&mut launcher);
