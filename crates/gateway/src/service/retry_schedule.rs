@@ -11,8 +11,12 @@ use tokio::time::Instant;
 
 /// The time between two slots of one worker for readers that have found the object store unavailable.
 const READ_SLOT_INTERVAL: Duration = Duration::from_millis(10);
-/// Clients add up to half as jitter, so the last reader returns within 5 minutes of the outage's end.
-const MAX_READ_DELAY: Duration = Duration::from_secs(200);
+/// Nothing recalls those readers when the outage ends, so the slots become denser instead of exceeding this delay.
+const TARGET_READ_DELAY: Duration = Duration::from_secs(12);
+/// A worker serves cold reads about this fast, so denser slots would not end its backlog sooner.
+const MIN_READ_SLOT_INTERVAL: Duration = Duration::from_millis(1);
+/// Clients add up to half as jitter, so the last reader returns within 45 s of the outage's end.
+const MAX_READ_DELAY: Duration = Duration::from_secs(30);
 /// The last writer returns within 10 s of an overload's end.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(6_500);
 /// Refusing this many writes a second costs a worker nothing.
@@ -28,6 +32,11 @@ struct SlotQueue {
 }
 
 impl SlotQueue {
+    /// Returns the time until the last slot.
+    fn get_backlog(&self, now: Instant) -> Duration {
+        self.backlog.get().map_or(Duration::ZERO, |(_, last_slot)| last_slot.saturating_duration_since(now))
+    }
+
     /// Returns the whole seconds until the next slot. That is at most half of the backlog's age, so clients that
     /// ignore it cannot delay others for longer than the outage would justify.
     fn reserve_slot(&self, now: Instant, interval: Duration, max_delay: Duration) -> u16 {
@@ -73,16 +82,17 @@ pub(super) struct RetrySchedule {
 impl RetrySchedule {
     /// Returns the seconds that a reader must wait for the object store.
     pub fn reserve_read_slot(&self, now: Instant) -> u16 {
-        self.reads.reserve_slot(now, READ_SLOT_INTERVAL, MAX_READ_DELAY)
+        let interval = TARGET_READ_DELAY.saturating_sub(self.reads.get_backlog(now));
+        self.reads.reserve_slot(
+            now,
+            interval.clamp(MIN_READ_SLOT_INTERVAL, READ_SLOT_INTERVAL),
+            MAX_READ_DELAY,
+        )
     }
 
     /// Returns the time until the last writer's slot. It is zero while fewer writes are refused than stored.
     pub fn get_write_backlog(&self, now: Instant) -> Duration {
-        self.writes
-            .slots
-            .backlog
-            .get()
-            .map_or(Duration::ZERO, |(_, last_slot)| last_slot.saturating_duration_since(now))
+        self.writes.slots.get_backlog(now)
     }
 
     /// Returns the seconds that a writer must wait in an overload. Writers return as fast as `stored_count` grows.
@@ -115,14 +125,21 @@ mod tests {
 
     #[test]
     fn bound_the_retries_of_many_readers_and_delay_few_readers_little() {
-        let (refusal_count, max_seconds) = simulate_outage(Duration::from_millis(20));
-        assert!(refusal_count < 20_000 && max_seconds <= 300, "{refusal_count} refusals, {max_seconds} s");
+        // 1,000 and 30,000 readers.
+        for (interval_ms, max_refusal_count) in [(600, 11_000), (20, 110_000)] {
+            let (refusal_count, max_seconds) = simulate_outage(Duration::from_millis(interval_ms));
+            assert!(
+                refusal_count < max_refusal_count && max_seconds <= 30,
+                "{refusal_count} refusals, {max_seconds} s"
+            );
+        }
         assert_eq!(simulate_outage(Duration::from_secs(60)).1, 0);
     }
 
+    /// At the peak, each of 96 workers gets 26 history reads a second.
     #[test]
-    fn let_readers_with_jitter_return_within_five_minutes() {
-        let (_, max_seconds) = simulate_outage(Duration::from_millis(20));
-        assert!(max_seconds + max_seconds / 2 <= 300, "Retry-After is {max_seconds} s");
+    fn let_the_readers_of_the_peak_return_within_seconds() {
+        let (_, max_seconds) = simulate_outage(Duration::from_secs(1) / 26);
+        assert!(max_seconds <= 16, "Retry-After is {max_seconds} s");
     }
 }
