@@ -32,6 +32,9 @@ const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// A commit waits for about this many of its leader's long cycles.
 const CYCLES_PER_COMMIT: u32 = 2;
+/// A node with a shorter cycle has CPU time left. With a zone down, each group that it sheds loads the only other
+/// replica, so comparing such cycles would move all leaderships back and forth.
+const MIN_COMPARED_CYCLE: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub(super) struct WeightController {
@@ -90,8 +93,10 @@ pub(super) fn exclude_follower_delay(
     cycle_length: Duration,
 ) -> CommitWindow {
     let has_few_followers = is_common_among_peers(shards, |shard| shard.impaired_peer_count);
-    let estimate_delay =
-        |delay: CommitDelay| CommitDelay { mean: delay.min + CYCLES_PER_COMMIT * cycle_length, ..delay };
+    let estimate_delay = |delay: CommitDelay| CommitDelay {
+        mean: delay.min + CYCLES_PER_COMMIT * cycle_length.max(MIN_COMPARED_CYCLE),
+        ..delay
+    };
     CommitWindow {
         delay: if has_few_followers { window.delay.map(estimate_delay) } else { window.delay },
         ..window
@@ -241,6 +246,7 @@ mod tests {
         // An idle leader with overloaded followers, and the reverse.
         assert_eq!(get_final_weight(140.0, 2, 43.0, 20), LeaderCapacity::MAX_WEIGHT);
         assert_eq!(get_final_weight(43.0, 20, 140.0, 2), MIN_WEIGHT);
+        assert_eq!(get_final_weight(20.0, 8, 20.0, 1), LeaderCapacity::MAX_WEIGHT);
     }
 
     #[test]
