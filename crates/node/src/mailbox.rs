@@ -1,6 +1,7 @@
 //! The input queues of a node's workers.
 
 use std::future::poll_fn;
+use std::ops::Range;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
@@ -46,6 +47,8 @@ struct Queue {
     byte_count: usize,
     /// When the first of `events` was queued.
     first_event_time: Option<Instant>,
+    /// The same for the oldest event that the worker has taken and not yet answered.
+    unanswered_time: Option<Instant>,
     /// Present while the worker waits for input.
     waker: Option<Waker>,
     /// Those of the senders that wait until the worker has taken `events`.
@@ -80,7 +83,7 @@ impl Mailboxes {
         self.mailboxes.len()
     }
 
-    /// Notes that all workers let events accumulate for `length` before they take them.
+    /// Notes that the node batches its work in long cycles of `length`. Zero ends them.
     pub fn set_cycle_length(&self, length: Duration) {
         *self.cycle_length.lock() = length;
     }
@@ -107,6 +110,7 @@ impl Mailboxes {
         let mut queue = self.mailboxes[usize::from(worker)].0.lock();
         std::mem::swap(&mut queue.events, events);
         queue.byte_count = 0;
+        queue.unanswered_time = queue.unanswered_time.or(queue.first_event_time);
         queue.take_count += 1;
         queue.waker.get_or_insert_with(|| waker.clone()).clone_from(waker);
         let (first_event_time, sender_wakers) =
@@ -114,6 +118,20 @@ impl Mailboxes {
         drop(queue);
         sender_wakers.into_iter().for_each(Waker::wake);
         first_event_time
+    }
+
+    /// Notes that `worker` has answered all the events that it has taken, apart from those since `unanswered_time`.
+    pub(crate) fn finish_turn(&self, worker: WorkerIndex, unanswered_time: Option<Instant>) {
+        self.mailboxes[usize::from(worker)].0.lock().unanswered_time = unanswered_time;
+    }
+
+    /// Returns when the oldest event was queued that one of `workers` has yet to take, handle or sync.
+    pub fn find_oldest_unanswered_time(&self, workers: Range<WorkerIndex>) -> Option<Instant> {
+        let get_time = |worker| {
+            let queue = self.mailboxes[usize::from(worker)].0.lock();
+            queue.unanswered_time.or(queue.first_event_time)
+        };
+        workers.filter_map(get_time).min()
     }
 
     /// Returns whether `worker` has input that it has not taken.
@@ -166,5 +184,27 @@ impl Mailboxes {
             waker.wake();
         }
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn report_event_as_unanswered_until_its_turn_and_sync_have_ended() {
+        let (mailboxes, queue_time) = (Mailboxes::new(2), Instant::now());
+        let run_turn = |unanswered_time| {
+            mailboxes.take_events(1, &mut Vec::new(), Waker::noop());
+            assert_eq!(mailboxes.find_oldest_unanswered_time(0..2), Some(queue_time));
+            mailboxes.finish_turn(1, unanswered_time);
+            mailboxes.find_oldest_unanswered_time(0..2)
+        };
+        mailboxes.push_event(1, Event::LinkReset(NodeId(2)));
+        assert_eq!(mailboxes.find_oldest_unanswered_time(0..1), None);
+        assert_eq!(run_turn(Some(queue_time)), Some(queue_time));
+        tokio::time::advance(Duration::from_millis(1)).await;
+        mailboxes.push_event(1, Event::WalSynced(1));
+        assert_eq!(run_turn(None), None);
     }
 }

@@ -1,7 +1,9 @@
 //! Connects the workers to the node's write-ahead log.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tailwater_replication::{WalSink, encode_empty_batch};
@@ -11,6 +13,10 @@ use tokio::time::Instant;
 
 use crate::mailbox::Event;
 use crate::{Mailboxes, NodeError};
+
+/// In a long cycle, a batch for which no peer waits shares the next sync, for at most the cycle divided by this. A
+/// leader's own sync has a round trip of slack, and would otherwise delay the one that a peer does wait for.
+const DEFERRAL_CYCLE_DIVISOR: u32 = 3;
 
 type FinalWrite = Box<dyn FnOnce(&mut WalWriter) + Send>;
 
@@ -62,10 +68,9 @@ impl SharedWal {
     }
 }
 
-/// Lets a worker's thread see, between two turns, the load on the WAL and whether the worker waits for it.
+/// Lets a worker's thread see the load on the WAL, and start its deferred syncs.
 pub struct WalProgress {
     shared: Arc<SharedWal>,
-    worker: usize,
 }
 
 impl WalProgress {
@@ -74,10 +79,20 @@ impl WalProgress {
         self.shared.received_entry_count.load(Ordering::Relaxed)
     }
 
-    /// Returns whether the worker has submitted a batch and has not yet handled its sync, which will wake it.
-    pub fn has_unsynced_batch(&self) -> bool {
-        self.shared.waiting_workers[self.worker].load(Ordering::Relaxed)
+    /// The thread must call this after each turn, and keep calling it while it returns `true`. Batches are deferred
+    /// only after [`Mailboxes::set_cycle_length`].
+    pub fn start_overdue_sync(&self, now: std::time::Instant) -> bool {
+        self.shared.queue.start_overdue_sync(now)
     }
+}
+
+/// Who waits for the batches of a turn.
+#[derive(Clone, Copy)]
+pub(crate) enum SyncDemand {
+    /// A peer, whose request was queued at this time.
+    Peer(Instant),
+    /// Only this node, which runs cycles of this length, or zero.
+    Local(Duration),
 }
 
 /// One worker's access to the WAL.
@@ -85,18 +100,29 @@ pub(crate) struct WorkerWal {
     shared: Arc<SharedWal>,
     worker: usize,
     last_sequence: u64,
+    /// That of the current turn.
+    pub demand: SyncDemand,
+    /// The unsynced batches with [`SyncDemand::Peer`]: their sequence numbers and that time.
+    peer_batches: VecDeque<(u64, Instant)>,
 }
 
 impl WorkerWal {
     pub fn new(shared: Arc<SharedWal>, worker: usize) -> Self {
-        Self { shared, worker, last_sequence: 0 }
+        let demand = SyncDemand::Local(Duration::ZERO);
+        Self { shared, worker, last_sequence: 0, demand, peer_batches: VecDeque::new() }
     }
 
     pub fn get_progress(&self) -> WalProgress {
-        WalProgress { shared: self.shared.clone(), worker: self.worker }
+        WalProgress { shared: self.shared.clone() }
     }
 
-    pub fn handle_synced(&self, sequence: u64) {
+    /// Returns when the oldest request of a peer was queued whose answer waits for a sync.
+    pub fn get_oldest_request_time(&self) -> Option<Instant> {
+        self.peer_batches.front().map(|&(_, time)| time)
+    }
+
+    pub fn handle_synced(&mut self, sequence: u64) {
+        while self.peer_batches.pop_front_if(|batch| batch.0 <= sequence).is_some() {}
         if sequence >= self.last_sequence {
             self.shared.waiting_workers[self.worker].store(false, Ordering::Relaxed);
         }
@@ -105,9 +131,18 @@ impl WorkerWal {
 
 impl WalSink for WorkerWal {
     fn submit(&mut self, batch: &[u8]) -> u64 {
+        let deadline = match self.demand {
+            SyncDemand::Local(cycle_length) if !cycle_length.is_zero() => {
+                Some((Instant::now() + cycle_length / DEFERRAL_CYCLE_DIVISOR).into_std())
+            }
+            _ => None,
+        };
         // The queue's lock publishes the flag to the committer that takes this batch.
         self.shared.waiting_workers[self.worker].store(true, Ordering::Relaxed);
-        self.last_sequence = self.shared.queue.submit(batch);
+        self.last_sequence = self.shared.queue.submit_deferred(batch, deadline);
+        if let SyncDemand::Peer(time) = self.demand {
+            self.peer_batches.push_back((self.last_sequence, time));
+        }
         self.last_sequence
     }
 }

@@ -37,7 +37,7 @@ use crate::local_node::LocalNode;
 use crate::peer_sender::PeerSender;
 use crate::relay::RelayingSender;
 use crate::shared::Shared;
-use crate::wal::{WalProgress, WorkerWal};
+use crate::wal::{SyncDemand, WalProgress, WorkerWal};
 use crate::{Event, MessageDispatcher};
 
 const _: () = assert!(TICK_INTERVAL.as_nanos() <= tailwater_router::TICK_INTERVAL.as_nanos());
@@ -125,6 +125,12 @@ fn count_entries(event: &Event) -> u64 {
         ) => entries.len() as u64,
         _ => 0,
     }
+}
+
+/// Returns whether another replica may wait for the WAL sync that `event` causes.
+fn is_raft_request(event: &Event) -> bool {
+    matches!(event, Event::Message(_, Message::Raft { message, .. })
+        if !matches!(message.body, RaftBody::AppendResponse { .. }))
 }
 
 /// One shard and one router, bound to the thread that created them.
@@ -255,6 +261,10 @@ impl Worker {
             if let entry_count @ 1.. = events.iter().map(count_entries).sum() {
                 self.shared.wal.received_entry_count.fetch_add(entry_count, Ordering::Relaxed);
             }
+            self.wal.demand = match first_event_time.filter(|_| events.iter().any(is_raft_request)) {
+                Some(time) => SyncDemand::Peer(time),
+                None => SyncDemand::Local(self.node.workers.mailboxes.get_cycle_length()),
+            };
             self.handle_events(&mut events, now, &mut outbox);
             while tick_timer.as_mut().poll(task).is_ready() {
                 tick_timer.as_mut().reset(Instant::now() + TICK_INTERVAL);
@@ -267,6 +277,7 @@ impl Worker {
             self.pending_tasks.poll_releases(task);
             self.feed_tasks.poll_tasks(task);
             self.flush_output(now, &mut events, &mut outbox);
+            self.node.workers.mailboxes.finish_turn(self.index, self.wal.get_oldest_request_time());
             let queue_delay = first_event_time.unwrap_or(turn_time).elapsed();
             self.context.shard.record_queue_delay(queue_delay);
             self.context.queue_delays.record_duration(queue_delay);

@@ -5,7 +5,8 @@
 //! requests, which batching does not change, and are zero under light load. See `journal/write-delay.md`.
 //!
 //! A small machine runs out of CPU time at a rate that is light for a large one. Under [`CpuPressure`], the workers
-//! therefore run *long cycles*, each of which writes a socket at most once. See `journal/small-machines.md`.
+//! therefore run *long cycles*, in which each socket is written about once. See `journal/small-machines.md` and
+//! `journal/peer-turns.md`.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use tailwater_gateway::WriteDelay;
 
 use crate::cpu_pressure::{CpuPressure, PressureSample, RunQueueMeter};
+use crate::transport::TurnTiming;
 
 /// The rate is measured, and the load level falls by at most one, once in this time.
 const CONTROL_INTERVAL: Duration = Duration::from_millis(20);
@@ -38,6 +40,11 @@ const POLLING_CYCLE_COUNT: u32 = 10;
 const LONG_CYCLE_UNIT_COUNT: f64 = 20.0;
 /// A worker must still tick.
 const MAX_LONG_CYCLE: Duration = Duration::from_millis(20);
+/// These are shares of a long cycle: the longest time between two reads of the sockets, the interval between writes to
+/// a client, and the limits of that interval for a peer.
+const STEP_SHARE: f64 = 0.25;
+const CLIENT_INTERVAL_SHARE: f64 = 0.75;
+const PEER_INTERVAL_SHARES: (f64, f64) = (0.5, 1.5);
 
 /// How a worker spends the rest of a cycle.
 #[derive(Debug, PartialEq, Eq)]
@@ -45,6 +52,8 @@ pub(crate) enum CycleEnd {
     AwaitEvent,
     SleepUntil(Instant),
     PollUntil(Instant),
+    /// A WAL sync or another worker ends this sleep early.
+    ParkUntil(Instant),
 }
 
 #[derive(Default)]
@@ -64,7 +73,6 @@ pub(crate) struct BatchClock {
     pressure: Mutex<(CpuPressure, RunQueueMeter)>,
     /// The length of a long cycle in microseconds, or zero.
     long_cycle_microseconds: AtomicU32,
-    long_cycle_end: Mutex<Instant>,
 }
 
 impl BatchClock {
@@ -76,7 +84,6 @@ impl BatchClock {
             measurement: Mutex::new((now, 0)),
             pressure: Mutex::new((CpuPressure::new(now), RunQueueMeter::default())),
             long_cycle_microseconds: AtomicU32::new(0),
-            long_cycle_end: Mutex::new(now),
         }
     }
 
@@ -89,16 +96,6 @@ impl BatchClock {
     pub fn get_long_cycle(&self) -> Option<Duration> {
         let microseconds = self.long_cycle_microseconds.load(Ordering::Relaxed);
         (microseconds > 0).then(|| Duration::from_micros(microseconds.into()))
-    }
-
-    /// Returns the length and the end of the long cycle that contains `now`, which is the same for all workers.
-    pub fn join_long_cycle(&self, now: Instant) -> Option<(Duration, Instant)> {
-        let length = self.get_long_cycle()?;
-        let mut end = self.long_cycle_end.lock();
-        if *end <= now {
-            *end = now + length;
-        }
-        Some((length, *end))
     }
 
     /// `count_operations` returns the node's requests, appends, events and received entries since its start. Unlike its
@@ -125,12 +122,22 @@ impl BatchClock {
     }
 
     pub fn get_write_delay(&self) -> WriteDelay {
-        // Half of a long cycle separates a second write in one cycle from the first one in the next.
-        let (delay, interval) = (self.get_level_write_delay(), self.get_long_cycle().unwrap_or_default() / 2);
-        WriteDelay {
-            packet_cost: delay.packet_cost.max(interval),
-            max_interval: delay.max_interval.max(interval),
+        let delay = self.get_level_write_delay();
+        match self.get_long_cycle().map(|length| length.mul_f64(CLIENT_INTERVAL_SHARE)) {
+            Some(max_interval) if max_interval > delay.max_interval => {
+                WriteDelay { packet_cost: Duration::MAX, max_interval }
+            }
+            _ => delay,
         }
+    }
+
+    /// Returns the rule that replaces [`Self::get_write_delay`] for peers in a long cycle.
+    pub fn get_turn_timing(&self) -> Option<TurnTiming> {
+        // The onset of pressure must not add packets.
+        let length =
+            self.get_long_cycle()?.max(self.get_level_write_delay().max_interval.min(MAX_LONG_CYCLE));
+        let (min_share, max_share) = PEER_INTERVAL_SHARES;
+        Some(TurnTiming { min_interval: length.mul_f64(min_share), max_interval: length.mul_f64(max_share) })
     }
 
     fn get_level_write_delay(&self) -> WriteDelay {
@@ -146,7 +153,7 @@ impl BatchClock {
         }
     }
 
-    /// Returns the end of the short cycle that began at `start`.
+    /// Returns the end of the short cycle, or of the step of a long one, that began at `start`.
     pub fn get_cycle_end(&self, start: Instant) -> CycleEnd {
         let align_end = |length: Duration| {
             let phase = ((start - self.origin).as_nanos() as u64).checked_rem(length.as_nanos() as u64)?;
@@ -154,7 +161,9 @@ impl BatchClock {
         };
         let level = self.level.load(Ordering::Relaxed).min(BUSY_LEVEL);
         let is_busy = |worker_count: u32| level >= BUSY_LEVEL.min(POLLING_LEVELS_PER_WORKER * worker_count);
-        let end = if self.config.polling_worker_count.is_some_and(is_busy) {
+        let end = if let Some(length) = self.get_long_cycle() {
+            align_end(length.mul_f64(STEP_SHARE)).map(CycleEnd::ParkUntil)
+        } else if self.config.polling_worker_count.is_some_and(is_busy) {
             align_end(self.config.max_batch_delay / POLLING_CYCLE_COUNT).map(CycleEnd::PollUntil)
         } else {
             align_end(self.config.max_batch_delay * level / BUSY_LEVEL / SLEEPING_CYCLE_COUNT)
@@ -208,20 +217,26 @@ mod tests {
     }
 
     #[test]
-    fn share_long_cycles_under_pressure_at_any_level() {
-        let clock = create_clock(true, &[3_000]);
-        let (start, length) = (clock.origin, Duration::from_millis(10));
+    fn scale_intervals_with_pressure_at_any_level() {
+        let (clock, to_duration) = (create_clock(true, &[3_000]), Duration::from_millis);
         clock.set_pressure(0.04);
-        assert_eq!((clock.join_long_cycle(start), clock.get_write_delay()), (None, WriteDelay::default()));
-        clock.set_pressure(0.25);
-        assert_eq!(clock.get_write_delay().max_interval, length / 2);
-        for (now, end) in [
-            (start, start + length),
-            (start + length / 3, start + length),
-            (start + length * 7, start + length * 8),
-        ] {
-            assert_eq!(clock.join_long_cycle(now), Some((length, end)));
+        assert_eq!((clock.get_turn_timing(), clock.get_write_delay()), (None, WriteDelay::default()));
+        clock.set_pressure(0.2);
+        assert_eq!(clock.get_write_delay().compute_interval(50), to_duration(6));
+        let expected_timing = TurnTiming { min_interval: to_duration(4), max_interval: to_duration(12) };
+        assert_eq!(clock.get_turn_timing(), Some(expected_timing));
+        for start in [clock.origin, clock.origin + to_duration(1)] {
+            assert_eq!(clock.get_cycle_end(start), CycleEnd::ParkUntil(clock.origin + to_duration(2)));
         }
+    }
+
+    #[test]
+    fn keep_intervals_of_load_level_under_slight_pressure() {
+        let clock = create_clock(true, &[900_000]);
+        let delay = clock.get_write_delay();
+        clock.set_pressure(0.05);
+        assert_eq!(clock.get_write_delay(), delay);
+        assert_eq!(clock.get_turn_timing().unwrap().min_interval, delay.max_interval / 2);
     }
 
     #[test]

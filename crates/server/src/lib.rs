@@ -21,7 +21,6 @@ mod cluster_settings;
 mod container_limit;
 mod cpu_pressure;
 mod credentials;
-mod cycle_barrier;
 mod forecast;
 mod health_checks;
 mod listeners;

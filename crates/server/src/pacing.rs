@@ -3,8 +3,8 @@
 //! A cycle reads from peers and clients, runs the worker, and writes to the sockets that are due. The
 //! [`BatchClock`] decides when the next one begins. Under light load nothing waits.
 //!
-//! A long cycle does all that its input causes on this node, including the WAL sync, before it writes each socket
-//! once. One packet then carries a peer's appends and responses, or a client's acknowledgements and deliveries.
+//! A long cycle has several steps, each of which does all that its input causes before it writes the sockets that are
+//! due. One packet then carries a peer's appends and responses, or a client's acknowledgements and deliveries.
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -18,7 +18,6 @@ use tailwater_node::{Mailboxes, WalProgress};
 use tokio::task::LocalSet;
 
 use crate::batch_clock::{BatchClock, CycleEnd};
-use crate::cycle_barrier::CycleBarrier;
 use crate::transport::{LinkTable, SaturationMeter};
 
 /// The worker gets its turn after this long, even if connection tasks have more work.
@@ -28,7 +27,7 @@ const MAX_TASK_TIME: Duration = Duration::from_millis(2);
 struct WakeRecorder {
     is_woken: AtomicBool,
     runtime_waker: Waker,
-    /// Is parked while it waits for a WAL sync.
+    /// Is parked between the steps of a long cycle.
     thread: std::thread::Thread,
 }
 
@@ -105,8 +104,6 @@ pub(crate) struct OperationCounts {
 /// What paces one thread.
 pub(crate) struct Pacing {
     pub clock: Arc<BatchClock>,
-    pub barrier: Arc<CycleBarrier>,
-    pub worker_index: usize,
     pub wal: WalProgress,
     pub mailboxes: Mailboxes,
     pub gateway: Gateway,
@@ -118,14 +115,6 @@ struct Phases<W> {
     clients: Phase<LocalSet>,
     worker: Phase<W>,
     pacing: Pacing,
-    /// The time of the current cycle that has passed in waits for other workers and for the WAL.
-    wait_time: Duration,
-}
-
-fn measure_time<T>(function: impl FnOnce() -> T) -> Duration {
-    let start_time = Instant::now();
-    function();
-    start_time.elapsed()
 }
 
 impl<W: Future + Unpin> Phases<W> {
@@ -140,38 +129,25 @@ impl<W: Future + Unpin> Phases<W> {
         has_more_work
     }
 
-    /// Returns whether work remains. The waits for other workers and for the WAL end after half of `length`.
-    fn run_long_cycle(&mut self, write_delay: WriteDelay, length: Duration, end: Instant) -> bool {
-        let Self {
-            peers,
-            clients,
-            worker,
-            pacing: Pacing { barrier, worker_index, wal, gateway, .. },
-            wait_time,
-        } = self;
+    /// Returns whether work remains.
+    fn run_long_cycle_step(&mut self, write_delay: WriteDelay) -> bool {
+        let Self { peers, clients, worker, pacing: Pacing { gateway, links, .. } } = self;
         gateway.hold_writes();
         let mut has_more_work = peers.poll_until_idle() | clients.poll_until_idle();
-        let deadline = Instant::now() + if has_more_work { Duration::ZERO } else { length / 2 };
-        // Requests and peers' messages pass to the other workers in the first turn, and replies in the second.
-        for step_index in 0..2 {
-            worker.poll_if_woken();
-            *wait_time += measure_time(|| barrier.complete_step(*worker_index, (end, step_index), deadline));
-        }
         worker.poll_if_woken();
+        // Peers go first, because each of their packets is part of a commit's round trip.
+        links.write_due_links();
         has_more_work |= clients.poll_until_idle();
         gateway.begin_cycle(write_delay);
-        has_more_work |= clients.poll_until_idle();
-        worker.poll_if_woken();
-        while !has_more_work
-            && wal.has_unsynced_batch()
-            && let Some(timeout) = deadline.checked_duration_since(Instant::now())
+        has_more_work | clients.poll_until_idle()
+    }
+
+    fn park_until(&self, end: Instant) {
+        while !self.worker.is_woken()
+            && let Some(timeout) = end.checked_duration_since(Instant::now())
         {
-            if !worker.poll_if_woken() {
-                *wait_time += measure_time(|| std::thread::park_timeout(timeout));
-            }
+            std::thread::park_timeout(timeout);
         }
-        *wait_time += measure_time(|| barrier.complete_step(*worker_index, (end, 2), deadline));
-        has_more_work
     }
 }
 
@@ -194,7 +170,6 @@ pub(crate) async fn run_cycles(
         clients: Phase::new(tasks.clients, runtime_waker.clone()),
         worker: Phase::new(worker, runtime_waker),
         pacing,
-        wait_time: Duration::ZERO,
     };
     poll_fn(|context| {
         let start = Instant::now();
@@ -206,25 +181,26 @@ pub(crate) async fn run_cycles(
             phases.pacing.mailboxes.set_cycle_length(clock.get_long_cycle().unwrap_or_default());
         }
         let write_delay = clock.get_write_delay();
-        let (has_more_work, cycle_end) = match clock.join_long_cycle(start) {
-            Some((length, end)) => {
-                (phases.run_long_cycle(write_delay, length, end), CycleEnd::SleepUntil(end))
-            }
-            None => (phases.run_short_cycle(write_delay), clock.get_cycle_end(start)),
+        let is_long_cycle = clock.get_long_cycle().is_some();
+        let (has_more_work, has_deferred_output) = match is_long_cycle {
+            true => (phases.run_long_cycle_step(write_delay), true),
+            false => (phases.run_short_cycle(write_delay), phases.pacing.links.write_due_links()),
         };
-        if phases.pacing.links.write_due_links() || write_delay != WriteDelay::default() {
+        let now = Instant::now();
+        if phases.pacing.wal.start_overdue_sync(now)
+            || has_deferred_output
+            || write_delay != WriteDelay::default()
+        {
             context.waker().wake_by_ref();
         }
-        let work_start = start + std::mem::take(&mut phases.wait_time);
-        if let Some(end_time) =
-            saturation.record_work(work_start, Instant::now(), clock.get_long_cycle().is_some())
-        {
+        if let Some(end_time) = saturation.record_work(start, now, is_long_cycle) {
             phases.pacing.links.pause_compression(end_time);
         }
-        match cycle_end {
+        match clock.get_cycle_end(start) {
             _ if has_more_work => {}
             CycleEnd::AwaitEvent => {}
             CycleEnd::SleepUntil(end) => std::thread::sleep(end.saturating_duration_since(Instant::now())),
+            CycleEnd::ParkUntil(end) => phases.park_until(end),
             CycleEnd::PollUntil(end) => {
                 while Instant::now() < end {
                     std::thread::yield_now();

@@ -19,7 +19,6 @@ use crate::admin_tasks::serve_admin_request;
 use crate::allocation_cache::enable_allocation_cache;
 use crate::batch_clock::{BatchClock, BatchConfig};
 use crate::client_tls::accept_tls_client;
-use crate::cycle_barrier::CycleBarrier;
 use crate::pacing::{OperationCounts, Pacing, TaskSets, run_cycles};
 use crate::process::{Phase, Server};
 use crate::scheduling::pin_worker_thread;
@@ -100,21 +99,13 @@ pub(crate) fn start_worker_threads(
     let (readers, peer_receivers) =
         Readers::new(server.settings.node_id, server.node.get_mailboxes().clone());
     server.peer_readers.get_or_init(|| readers);
-    let barrier = Arc::new(CycleBarrier::new(workers.len()));
     let shared_links =
         shares_connections.then(|| build_link_table(server, 0..workers.len() as WorkerIndex, &clock));
     workers
         .into_iter()
         .zip(peer_receivers)
         .map(|(parts, receiver)| {
-            start_worker_thread(
-                server.clone(),
-                parts,
-                receiver,
-                shared_links.clone(),
-                clock.clone(),
-                barrier.clone(),
-            )
+            start_worker_thread(server.clone(), parts, receiver, shared_links.clone(), clock.clone())
         })
         .collect()
 }
@@ -160,7 +151,6 @@ fn start_worker_thread(
     peer_receiver: mpsc::Receiver<NewConnection>,
     shared_links: Option<Arc<LinkTable>>,
     clock: Arc<BatchClock>,
-    barrier: Arc<CycleBarrier>,
 ) -> io::Result<WorkerHandle> {
     let (client_connections, client_receiver) = mpsc::channel(CONNECTION_QUEUE_LENGTH);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -185,8 +175,7 @@ fn start_worker_thread(
             let wal = worker.get_wal_progress();
             let worker = worker.run(TcpPeerSender::new(links.clone()));
             let mailboxes = server.node.get_mailboxes().clone();
-            let pacing =
-                Pacing { clock, barrier, worker_index: index.into(), wal, mailboxes, gateway, links };
+            let pacing = Pacing { clock, wal, mailboxes, gateway, links };
             run_cycles(tasks, worker, pacing, || count_operations(&server)).await;
         });
     })?;

@@ -25,9 +25,6 @@ pub struct WriteDelay {
 }
 
 impl WriteDelay {
-    /// No time makes a write to a peer due.
-    pub const UNLIMITED: Self = Self { packet_cost: Duration::MAX, max_interval: Duration::MAX };
-
     /// Returns the time from a socket's last write until `message_count` messages are due.
     pub fn compute_interval(self, message_count: u32) -> Duration {
         self.max_interval.min(self.packet_cost / message_count.max(1))

@@ -18,6 +18,7 @@ use tailwater_types::{NodeId, WorkerIndex};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::frame::FrameWriter;
+use super::link_turn::LinkTurn;
 use super::stream::{PeerStream, get_socket};
 
 /// The first byte of a frame that holds a [`Signal`]. No message has this variant index.
@@ -72,6 +73,7 @@ pub(super) struct Pair {
     pub incoming: Option<Arc<Connection>>,
     /// The connection that this node has opened.
     pub opened: Option<Arc<Connection>>,
+    pub turn: Arc<LinkTurn>,
 }
 
 /// All pairs of a node.

@@ -154,6 +154,7 @@ impl Reader<'_> {
     /// Returns `Ok` at an end without loss, with the connection on which the peer continues.
     async fn read_frames(&mut self) -> io::Result<Option<ConnectionId>> {
         let (mut frames, mut read_count) = (FrameReader::new(MAX_FRAME_BYTES), 0_u32);
+        let turn = self.readers.pairs.update_pair(self.key, |pair| pair.turn.clone());
         loop {
             if let Err(error) = frames.fill_buffer(&mut &*self.connection).await {
                 let is_expected = error.kind() == io::ErrorKind::UnexpectedEof
@@ -180,6 +181,9 @@ impl Reader<'_> {
             }
             self.report_backlog(frames.get_partial_bytes());
             self.dispatcher.flush_and_wait_for_capacity().await;
+            if has_messages {
+                turn.record_arrival(Instant::now());
+            }
             if (has_messages || frames.get_partial_bytes() > 0) && self.acks.record_read() {
                 self.send_ack()?;
             }

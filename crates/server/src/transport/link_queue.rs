@@ -11,9 +11,22 @@ use tailwater_types::{LossRate, Message};
 use super::frame::FrameWriter;
 use super::link::Link;
 use super::link_table::LinkTable;
+use super::link_turn::{LinkTurn, TurnTiming};
 
 /// This many bytes are due at once.
 const MAX_DEFERRED_BYTES: usize = 48 << 10;
+
+/// What makes a batch due before it is full.
+#[derive(Clone, Copy)]
+pub(super) enum WriteRule {
+    Never,
+    Delay(WriteDelay),
+    /// See [`LinkTurn::try_take_turn`].
+    Turns {
+        timing: TurnTiming,
+        answered_time: Instant,
+    },
+}
 
 #[derive(Default)]
 struct Batch {
@@ -28,16 +41,21 @@ struct Batch {
 }
 
 /// The batch has its own lock, so that workers add to it while one of them compresses, encrypts and writes.
-#[derive(Default)]
 pub(super) struct LinkQueue {
     pub link: Arc<Mutex<Link>>,
     /// Locked after `link`.
     batch: Mutex<Batch>,
     /// The link's [`LossRate`] at its last write, which workers read without waiting for a write in progress.
     loss_rate: AtomicU8,
+    turn: Arc<LinkTurn>,
 }
 
 impl LinkQueue {
+    pub fn new(turn: Arc<LinkTurn>) -> Self {
+        let (link, batch, loss_rate) = Default::default();
+        Self { link, batch, loss_rate, turn }
+    }
+
     /// Takes `frames`, which hold `message_count` messages. Returns whether they begin a batch.
     pub fn add_frames(&self, frames: &mut FrameWriter, message_count: u32, carries_entries: bool) -> bool {
         let mut batch = self.batch.lock();
@@ -66,12 +84,19 @@ impl LinkQueue {
         batch.message_count == 1
     }
 
-    pub fn is_due(&self, delay: WriteDelay, now: Instant) -> bool {
+    /// Returns whether the caller must write the batch.
+    pub fn try_begin_write(&self, rule: WriteRule, now: Instant) -> bool {
         let batch = self.batch.lock();
         batch.frames.get_queued_byte_count() + batch.bulk_frames.get_queued_byte_count() >= MAX_DEFERRED_BYTES
-            || batch.write_time.is_none_or(|time| {
-                now.saturating_duration_since(time) >= delay.compute_interval(batch.message_count)
-            })
+            || match rule {
+                WriteRule::Never => false,
+                WriteRule::Delay(delay) => batch.write_time.is_none_or(|time| {
+                    now.saturating_duration_since(time) >= delay.compute_interval(batch.message_count)
+                }),
+                WriteRule::Turns { timing, answered_time } => {
+                    self.turn.try_take_turn(timing, batch.write_time, answered_time, now)
+                }
+            }
     }
 
     pub fn get_loss_rate(&self) -> LossRate {

@@ -1,6 +1,6 @@
 //! The links that some workers share, and the moment at which they are written.
 //!
-//! Whichever worker finds a link due under the [`tailwater_gateway::WriteDelay`] writes it for all.
+//! Whichever worker finds a link due under the current [`WriteRule`] writes it for all.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,11 +8,11 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tailwater_gateway::WriteDelay;
 use tailwater_node::{AddressBook, Mailboxes, VersionGate};
 use tailwater_types::{ClusterId, NodeId, WorkerIndex};
 
-use super::link_queue::LinkQueue;
+use super::connection::PairKey;
+use super::link_queue::{LinkQueue, WriteRule};
 use super::link_task::run_link;
 use super::{CompressionScope, PeerSecurity, Readers, TransportMetrics};
 use crate::batch_clock::BatchClock;
@@ -34,6 +34,13 @@ pub(crate) struct OutboundConfig {
     pub readers: Arc<Readers>,
     pub security: PeerSecurity,
     pub metrics: Arc<TransportMetrics>,
+}
+
+impl OutboundConfig {
+    pub(super) fn get_pair_key(&self, node: NodeId) -> PairKey {
+        let is_shared = self.workers.len() >= self.mailboxes.get_worker_count();
+        PairKey { node, worker: (!is_shared).then_some(self.workers.start) }
+    }
 }
 
 /// The links of one worker, or of all workers of a node.
@@ -65,7 +72,9 @@ impl LinkTable {
     /// Returns the queue for `destination`. The task of a new link runs on the caller's `LocalSet`.
     pub(super) fn open_link(self: &Arc<Self>, destination: NodeId) -> Arc<LinkQueue> {
         let start_link = || {
-            let queue = Arc::new(LinkQueue::default());
+            let key = self.config.get_pair_key(destination);
+            let turn = self.config.readers.pairs.update_pair(key, |pair| pair.turn.clone());
+            let queue = Arc::new(LinkQueue::new(turn));
             tokio::task::spawn_local(run_link(queue.link.clone(), destination, self.clone()));
             queue
         };
@@ -80,23 +89,36 @@ impl LinkTable {
     /// Writes during a worker's turn. In a long cycle, all but full batches wait for [`Self::write_due_links`].
     pub(super) fn write_early_links(&self) {
         let clock = &self.config.clock;
-        self.write_links(
-            clock.get_long_cycle().map_or_else(|| clock.get_write_delay(), |_| WriteDelay::UNLIMITED),
-        );
+        self.write_links(|_| match clock.get_long_cycle() {
+            Some(_) => WriteRule::Never,
+            None => WriteRule::Delay(clock.get_write_delay()),
+        });
     }
 
     /// Returns whether messages remain that are not due, for which the caller must call again.
     pub fn write_due_links(&self) -> bool {
-        self.write_links(self.config.clock.get_write_delay())
+        let OutboundConfig { clock, mailboxes, workers, .. } = &self.config;
+        self.write_links(|now| match clock.get_turn_timing() {
+            Some(timing) => {
+                let input_time = mailboxes.find_oldest_unanswered_time(workers.clone());
+                WriteRule::Turns {
+                    timing,
+                    answered_time: input_time.map_or(now, |time| now.min(time.into_std())),
+                }
+            }
+            None => WriteRule::Delay(clock.get_write_delay()),
+        })
     }
 
-    fn write_links(&self, delay: WriteDelay) -> bool {
+    fn write_links(&self, select_rule: impl FnOnce(Instant) -> WriteRule) -> bool {
         let mut pending_queues = self.pending_queues.lock();
         if pending_queues.is_empty() {
             return false;
         }
         let now = Instant::now();
-        let due_queues: Vec<_> = pending_queues.extract_if(.., |queue| queue.is_due(delay, now)).collect();
+        let rule = select_rule(now);
+        let due_queues: Vec<_> =
+            pending_queues.extract_if(.., |queue| queue.try_begin_write(rule, now)).collect();
         let has_pending_queues = !pending_queues.is_empty();
         drop(pending_queues);
         let blocked_bytes = due_queues.iter().map(|queue| queue.write_batch(self, now)).max();

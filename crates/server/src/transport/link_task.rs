@@ -40,9 +40,7 @@ pub(super) async fn run_link(link: Arc<Mutex<Link>>, destination: NodeId, table:
     let task_waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     link.lock().task_waker = Some(task_waker);
     let config = &table.config;
-    let worker =
-        Some(config.workers.start).filter(|_| config.workers.len() < config.mailboxes.get_worker_count());
-    let task = LinkTask { link: &link, key: PairKey { node: destination, worker }, config };
+    let task = LinkTask { link: &link, key: config.get_pair_key(destination), config };
     let mut follows_loss = false;
     let mut reconnect_delay = MIN_RECONNECT_DELAY;
     let mut previous_error_kind = None;

@@ -310,7 +310,9 @@ async fn merge_the_messages_of_all_workers_while_the_node_is_busy() {
         }
         assert!(table.write_due_links() && get_write_count() == 1);
         let delay = clock.get_write_delay();
-        let is_due = table.open_link(RECEIVER).is_due(delay, now + delay.max_interval);
+        let is_due = table
+            .open_link(RECEIVER)
+            .try_begin_write(link_queue::WriteRule::Delay(delay), now + delay.max_interval);
         assert!(is_due, "a lasting load delays the write beyond max_interval");
         clock.update_level(now + Duration::from_secs(2000), || 12_000_000);
         assert!(!table.write_due_links() && get_write_count() == 2);
@@ -321,7 +323,7 @@ async fn merge_the_messages_of_all_workers_while_the_node_is_busy() {
 
         clock.update_level(now + Duration::from_secs(3000), || 12_000_000);
         clock.set_pressure(1.0);
-        tokio::time::sleep(clock.get_write_delay().max_interval).await;
+        tokio::time::sleep(clock.get_turn_timing().unwrap().max_interval).await;
         send_message(0, 8);
         send_message(1, 10);
         assert_eq!(get_write_count(), 2, "a turn of a long cycle has written a small batch");

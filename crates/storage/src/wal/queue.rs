@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 
@@ -15,7 +16,15 @@ struct Pending {
     /// `body` holds the batches `first_sequence..next_sequence`.
     first_sequence: u64,
     next_sequence: u64,
+    /// Present while no batch in `body` has woken the writer: when the first one must.
+    deferral_deadline: Option<Instant>,
     is_closed: bool,
+}
+
+impl Pending {
+    fn has_batches(&self) -> bool {
+        self.first_sequence != self.next_sequence
+    }
 }
 
 struct Shared {
@@ -37,6 +46,7 @@ impl WalQueue {
             body: FrameBody::default(),
             first_sequence: next_sequence,
             next_sequence,
+            deferral_deadline: None,
             is_closed: false,
         };
         Self {
@@ -54,18 +64,37 @@ impl WalQueue {
     /// It never blocks on I/O, so callers must bound the bytes that they have not seen synced.
     /// Panics if `batch` is longer than [`MAX_WAL_BATCH_BYTES`].
     pub fn submit(&self, batch: &[u8]) -> u64 {
+        self.submit_deferred(batch, None)
+    }
+
+    /// Like [`Self::submit`], but with a `deadline` the batch waits to share the sync of a later one. The caller must
+    /// then keep calling [`Self::start_overdue_sync`].
+    pub fn submit_deferred(&self, batch: &[u8], deadline: Option<Instant>) -> u64 {
         assert!(
             batch.len() <= MAX_WAL_BATCH_BYTES,
             "batch of {} bytes exceeds MAX_WAL_BATCH_BYTES",
             batch.len()
         );
         let mut pending = self.shared.pending.lock();
+        pending.deferral_deadline =
+            if pending.has_batches() { pending.deferral_deadline.min(deadline) } else { deadline };
         pending.body.push_batch(batch);
         let sequence = pending.next_sequence;
         pending.next_sequence += 1;
         drop(pending);
-        self.shared.work_available.notify_one();
+        if deadline.is_none() {
+            self.shared.work_available.notify_one();
+        }
         sequence
+    }
+
+    /// Wakes the writer if the deadline of a deferred batch has passed. Returns whether batches remain deferred.
+    pub fn start_overdue_sync(&self, now: Instant) -> bool {
+        let mut pending = self.shared.pending.lock();
+        if pending.deferral_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            self.shared.work_available.notify_one();
+        }
+        pending.deferral_deadline.is_some()
     }
 
     /// Returns the sequence number that the next submitted batch will have.
@@ -123,15 +152,16 @@ impl WalQueue {
     pub(super) fn wait_for_work(&self) -> bool {
         let mut pending = self.shared.pending.lock();
         self.shared.work_available.wait_while(&mut pending, |pending| {
-            pending.first_sequence == pending.next_sequence && !pending.is_closed
+            (!pending.has_batches() || pending.deferral_deadline.is_some()) && !pending.is_closed
         });
-        pending.first_sequence != pending.next_sequence
+        pending.has_batches()
     }
 
     /// Swaps the pending batches into the empty `body`. Returns their first and last sequence numbers.
     pub(super) fn take_pending(&self, body: &mut FrameBody) -> Option<(u64, u64)> {
         let pending = &mut *self.shared.pending.lock();
-        (pending.first_sequence != pending.next_sequence).then(|| {
+        pending.has_batches().then(|| {
+            pending.deferral_deadline = None;
             std::mem::swap(&mut pending.body, body);
             let first_sequence = std::mem::replace(&mut pending.first_sequence, pending.next_sequence);
             (first_sequence, pending.next_sequence - 1)

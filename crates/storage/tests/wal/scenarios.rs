@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tailwater_storage::{
     Disk, DiskOperation, FreshnessMarker, LocalDisk, MAX_WAL_BATCH_BYTES, MappedMarker, Wal, WalOptions,
@@ -185,6 +186,7 @@ fn replay_concurrent_and_maximum_batches_from_local_disk() {
         threads.map(|thread| thread.join().unwrap()).concat()
     });
     expected.push(submit_batch(vec![4; MAX_WAL_BATCH_BYTES]));
+    expected.push((queue.submit_deferred(&[5], Some(Instant::now() + Duration::from_secs(3600))), vec![5]));
     expected.sort_unstable();
     queue.close();
     writer_thread.join().unwrap();
@@ -192,6 +194,32 @@ fn replay_concurrent_and_maximum_batches_from_local_disk() {
     let mut replayed = Vec::new();
     assert_eq!(open_wal(2, &mut replayed).2.trust, Trust::Verified);
     assert!(replayed == expected, "replayed batches differ from submitted batches");
+}
+
+#[test]
+fn defer_batch_until_its_deadline_or_the_next_sync() {
+    let options = WalOptions {
+        replay_from_sequence: 0,
+        minimum_next_sequence: 0,
+        run_id: RunId(1),
+        file_bytes: FILE_BYTES,
+    };
+    let machine = Machine::default();
+    let (queue, mut writer, _) =
+        Wal::open(machine.disk.clone(), options, machine.marker.clone(), |_, _| {}).unwrap();
+    let (now, delay) = (Instant::now(), Duration::from_millis(2));
+
+    queue.submit_deferred(&[1], Some(now + delay));
+    let sequence = queue.submit_deferred(&[2], Some(now + 2 * delay));
+    assert!(queue.start_overdue_sync(now) && !queue.start_overdue_sync(now + delay));
+    assert!(writer.wait_for_work());
+    assert_eq!(writer.write_pending().unwrap(), Some(sequence));
+
+    queue.submit_deferred(&[3], Some(now + delay));
+    queue.submit(&[4]);
+    let sequence = queue.submit_deferred(&[5], Some(now + delay));
+    assert!(!queue.start_overdue_sync(now) && writer.wait_for_work());
+    assert_eq!(writer.write_pending().unwrap(), Some(sequence));
 }
 
 #[test]
