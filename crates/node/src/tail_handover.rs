@@ -18,7 +18,7 @@ impl RunningNode {
     /// Ends the tails at an even rate. Returns when few remain, at `deadline`, or when waiting would not help them.
     pub(crate) async fn hand_over_tails(&self, deadline: Instant) {
         self.health.set_tail_deadline(deadline);
-        let (mut lowest_count, mut progress_time) = (usize::MAX, Instant::now());
+        let (mut previous_count, mut progress_time) = (usize::MAX, Instant::now());
         while self.health.find_tail_deadline().is_some()
             && Instant::now() < deadline.min(progress_time + STALL_TIMEOUT)
         {
@@ -28,8 +28,9 @@ impl RunningNode {
             if excess_count == 0 {
                 return;
             }
-            if excess_count < lowest_count {
-                (lowest_count, progress_time) = (excess_count, Instant::now());
+            // The count grows while earlier requests are still opening their tails.
+            if excess_count != previous_count {
+                (previous_count, progress_time) = (excess_count, Instant::now());
             }
             sleep(POLL_INTERVAL).await;
         }
