@@ -10,7 +10,7 @@ use tailwater_tiering::{LifecycleConfig, ObjectStore, TieringConfig};
 use tailwater_types::limits::MAX_MESSAGE_BYTES;
 use tailwater_types::{BlockingExecutor, NodeId, RunId, UnixMillis, VersionRange};
 
-use crate::ControlTransport;
+use crate::{ControlTransport, WorkerLayout};
 
 const MIN_RESERVED_DISK_BYTES: u64 = 128 << 20;
 /// Compressing fragments at this rate takes about a tenth of a core.
@@ -31,6 +31,8 @@ pub struct NodeConfig {
     pub seeds: Vec<String>,
     /// 1 to [`tailwater_types::limits::MAX_WORKER_COUNT`].
     pub worker_count: usize,
+    /// 1 to `worker_count`: see [`WorkerLayout`]. `None` lets the size of the cluster decide.
+    pub shard_count: Option<usize>,
     /// The limit from which [`Budgets`] are derived.
     pub memory_budget_bytes: u64,
     /// Local bytes not yet tiered at which appends are refused.
@@ -121,17 +123,19 @@ pub struct Budgets {
     pub object_cache_bytes: usize,
     /// Per node: rows of delta snapshots that are received but not installed.
     pub delta_bytes: usize,
-    /// Per worker: pages of stored reads in progress.
+    /// Per shard: pages of stored reads in progress.
     pub stored_read_bytes: usize,
-    /// Per worker: decoded rows.
+    /// Per shard: decoded rows.
     pub row_cache_bytes: usize,
-    /// Per worker: Raft log entries in memory.
+    /// Per shard: Raft log entries in memory.
     pub log_bytes: usize,
-    /// Per worker: applied changes that no checkpoint has saved.
+    /// Per shard: applied changes that no checkpoint has saved.
     pub unsaved_bytes: usize,
-    /// Per worker: the router's requests and tail windows.
+    /// Per worker with clients: the router's requests and tail windows.
     pub router_bytes: usize,
-    /// Per worker: HTTP request bodies, and again response bodies.
+    /// Per worker without clients: the same, for pending tasks and feeds.
+    pub task_router_bytes: usize,
+    /// Per worker with clients: HTTP request bodies, and again response bodies.
     pub http_body_bytes: usize,
     /// Per peer connection: unsent messages. All connections of a worker together hold twice this.
     pub send_queue_bytes: usize,
@@ -146,14 +150,25 @@ impl NodeConfig {
         bytes_per_second.min(self.tuning.store.max_compression_bytes_per_second)
     }
 
-    /// Divides the memory budget. The shares are not all full at once; see [`crate::Node::set_memory_low`].
+    /// Returns the budgets for workers whose roles are not split. Those per node do not depend on the roles.
     pub fn get_budgets(&self) -> Budgets {
+        self.divide_memory_budget(WorkerLayout {
+            worker_count: self.worker_count,
+            shard_count: self.worker_count,
+        })
+    }
+
+    /// The shares are not all full at once; see [`crate::Node::set_memory_low`].
+    pub(crate) fn divide_memory_budget(&self, layout: WorkerLayout) -> Budgets {
         if let Some(budgets) = self.tuning.budgets {
             return budgets;
         }
         let get_node_share = |percent: u64| (self.memory_budget_bytes / 100 * percent) as usize;
-        let get_worker_share = |percent| get_node_share(percent) / self.worker_count;
-        let get_message_share = |percent| get_worker_share(percent).max(2 * MAX_MESSAGE_BYTES);
+        let get_message_share = |percent, worker_count: usize| {
+            (get_node_share(percent) / worker_count).max(2 * MAX_MESSAGE_BYTES)
+        };
+        let (shard_count, client_worker_count) = (layout.shard_count, layout.get_client_workers().len());
+        let task_router_percent = u64::from(layout.is_split());
         Budgets {
             block_cache_bytes: get_node_share(10),
             upload_bytes: get_node_share(6),
@@ -161,13 +176,14 @@ impl NodeConfig {
             footer_cache_bytes: get_node_share(1),
             object_cache_bytes: get_node_share(2),
             delta_bytes: get_node_share(3),
-            stored_read_bytes: get_message_share(4),
-            row_cache_bytes: get_worker_share(14),
-            log_bytes: get_message_share(12),
-            unsaved_bytes: get_message_share(12),
-            router_bytes: get_message_share(8),
-            http_body_bytes: get_message_share(4),
-            send_queue_bytes: get_worker_share(4).max(4 * MAX_MESSAGE_BYTES),
+            stored_read_bytes: get_message_share(4, shard_count),
+            row_cache_bytes: get_node_share(14) / shard_count,
+            log_bytes: get_message_share(12, shard_count),
+            unsaved_bytes: get_message_share(12, shard_count),
+            router_bytes: get_message_share(8 - task_router_percent, client_worker_count),
+            task_router_bytes: get_message_share(task_router_percent, shard_count),
+            http_body_bytes: get_message_share(4, client_worker_count),
+            send_queue_bytes: (get_node_share(4) / layout.worker_count).max(4 * MAX_MESSAGE_BYTES),
             reserved_disk_bytes: MIN_RESERVED_DISK_BYTES + get_node_share(12) as u64,
         }
     }

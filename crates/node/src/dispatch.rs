@@ -4,6 +4,7 @@ use tailwater_types::{
     AttemptId, ForwardedMessage, Message, NodeId, WorkerIndex, WorkerSet, WriteOffer, extensible,
 };
 
+use crate::WorkerLayout;
 use crate::mailbox::{Event, Mailboxes};
 use crate::relay_payload::build_backlog_notice;
 
@@ -16,6 +17,10 @@ pub(crate) const SERVICE_WORKER: WorkerIndex = 0;
 struct Batch {
     events: Vec<Event>,
     byte_count: usize,
+}
+
+fn select_first_workers(worker_count: usize) -> WorkerSet {
+    WorkerSet(u64::MAX >> (u64::BITS as usize - worker_count))
 }
 
 /// Sorts one sender's messages by destination worker. Each batch costs one lock and one wake-up.
@@ -128,12 +133,12 @@ impl MessageDispatcher {
     }
 
     fn get_all_workers(&self) -> WorkerSet {
-        WorkerSet(u64::MAX >> (u64::BITS as usize - self.batches.len()))
+        select_first_workers(self.batches.len())
     }
 
     /// Returns the addressed workers that exist. A message can name a worker of an earlier run.
     fn select_workers(&self, message: &Message) -> WorkerSet {
-        let worker_count = self.batches.len();
+        let WorkerLayout { worker_count, shard_count } = self.mailboxes.get_layout();
         let all_workers = self.get_all_workers();
         let worker = match message {
             Message::Raft { group, .. }
@@ -141,22 +146,21 @@ impl MessageDispatcher {
             | Message::DelayedRequests { group, .. }
             | Message::Cancel(AttemptId { group, .. })
             | Message::OfferWrite(WriteOffer { attempt: AttemptId { group, .. }, .. })
-            | Message::Unsubscribe { group, .. } => group.get_worker(worker_count),
+            | Message::Unsubscribe { group, .. } => group.get_worker(shard_count),
             Message::Reply { worker, .. } | Message::Pong { worker, .. } => *worker,
-            Message::Heartbeat(heartbeat) if usize::from(heartbeat.worker_count) == worker_count => {
+            Message::Heartbeat(heartbeat) if usize::from(heartbeat.worker_count) == shard_count => {
                 heartbeat.worker
             }
-            Message::Heartbeat(_)
-            | Message::SubscriptionsLost { .. }
-            | Message::LeaderHint(_)
-            | Message::DelayProbe(_) => {
+            Message::Heartbeat(_) => return select_first_workers(shard_count),
+            // The answer to a probe follows the reports of one router, so workers without groups answer too.
+            Message::SubscriptionsLost { .. } | Message::LeaderHint(_) | Message::DelayProbe(_) => {
                 return all_workers;
             }
             Message::DelayProbeAnswer(answer) => answer.probe.worker,
-            Message::Relay { worker, .. } | Message::Forwarded(ForwardedMessage { worker, .. }) => {
-                (usize::from(*worker) % worker_count) as WorkerIndex
-            }
-            Message::Ping { .. } => self.own_worker,
+            // Each worker probes its own paths, and must get the answers.
+            Message::Relay { worker, .. } => *worker % worker_count as WorkerIndex,
+            Message::Forwarded(ForwardedMessage { worker, .. }) => *worker % shard_count as WorkerIndex,
+            Message::Ping { .. } => self.own_worker % shard_count as WorkerIndex,
             Message::Push { workers, .. } => return WorkerSet(workers.0 & all_workers.0),
             Message::Snapshot(_) | Message::Control(_) => SERVICE_WORKER,
         };

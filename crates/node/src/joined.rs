@@ -42,6 +42,7 @@ impl JoinedNode {
     /// Without `map`, the node starts from the bootstrap map.
     pub(crate) fn new(node: &Arc<LocalNode>, identity: Identity, map: Option<CachedMap>) -> Arc<Self> {
         let cluster = Arc::new(ClusterView::new(node, &identity.descriptor, map));
+        node.select_layout();
         let binding = Arc::new(StoreBinding::new(node, &cluster));
         let ownership = Arc::new(BucketOwnership::new(node, &cluster, &binding));
         let recovery_records = Arc::new(RecoveryRecords::new(node, &cluster, &binding));

@@ -26,7 +26,7 @@ pub struct LatencyStats {
 impl RunningNode {
     /// Collects the histograms of all workers.
     pub(crate) async fn get_latency_stats(&self) -> LatencyStats {
-        let shards = self.node.workers.call_all(WorkerRequest::MeasureLatency).await;
+        let shards = self.node.workers.call_all_routers(WorkerRequest::MeasureLatency).await;
         let mut peer_delays: Vec<_> = shards.iter().flat_map(|shard| &shard.peer_delays).copied().collect();
         // The map keeps the last, and so the longest, delay of each peer.
         peer_delays.sort_unstable();

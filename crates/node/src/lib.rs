@@ -83,6 +83,7 @@ mod versions;
 mod wal;
 mod worker;
 mod worker_client;
+mod worker_layout;
 mod worker_request;
 
 pub use address_book::AddressBook;
@@ -121,3 +122,4 @@ pub use version_gate::VersionGate;
 pub use versions::{RELEASE, UngatedPeerError, VersionProbe};
 pub use wal::{WalCommitter, WalProgress};
 pub use worker::{Worker, WorkerParts};
+pub use worker_layout::WorkerLayout;

@@ -22,7 +22,7 @@ use tokio::time::Instant;
 
 use crate::control::{CALL_TIMEOUT, ControlRequest, Introduction, send_request};
 use crate::worker_client::Workers;
-use crate::{AddressBook, Environment, Mailboxes, NodeConfig, NodeError, VersionGate};
+use crate::{AddressBook, Budgets, Environment, Mailboxes, NodeConfig, NodeError, VersionGate, WorkerLayout};
 
 const MAX_CONCURRENT_CALLS: usize = 128;
 
@@ -67,6 +67,21 @@ impl LocalNode {
             config,
             environment,
         }
+    }
+
+    /// Fixes the roles of the workers. Call it once, when `addresses` has the members of the first cluster map.
+    pub fn select_layout(&self) {
+        let NodeConfig { worker_count, shard_count, .. } = self.config;
+        let layout = WorkerLayout::select(worker_count, shard_count, self.addresses.count_nodes());
+        self.workers.mailboxes.set_shard_count(layout.shard_count);
+    }
+
+    pub fn get_layout(&self) -> WorkerLayout {
+        self.workers.mailboxes.get_layout()
+    }
+
+    pub fn get_budgets(&self) -> Budgets {
+        self.config.divide_memory_budget(self.get_layout())
     }
 
     /// Like configured waits, overridden ones are limited by the erasure deadline.

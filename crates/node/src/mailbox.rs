@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tailwater_types::{Message, NodeId, WorkerIndex};
 use tokio::time::Instant;
 
+use crate::WorkerLayout;
 use crate::worker_request::{JobResult, WorkerRequest};
 
 /// The vectors that senders, queues and workers swap keep memory for this many events after a burst.
@@ -23,6 +24,8 @@ pub enum Event {
     LinkReset(NodeId),
     /// This worker's direct messages to the given node may have been lost.
     SendFailure(NodeId),
+    /// For a worker without groups: the failure detector of a shard has timed out the given node.
+    PeerTimeout(NodeId),
     /// The direct link from or to `node` is moving bytes, but they hold up its small messages.
     LinkBacklog {
         /// The peer.
@@ -66,6 +69,7 @@ struct Mailbox(Mutex<Queue>);
 #[derive(Clone)]
 pub struct Mailboxes {
     mailboxes: Arc<[Mailbox]>,
+    shard_count: Arc<OnceLock<usize>>,
     cycle_length: Arc<Mutex<Duration>>,
 }
 
@@ -74,8 +78,21 @@ impl Mailboxes {
     pub fn new(worker_count: usize) -> Self {
         Self {
             mailboxes: (0..worker_count).map(|_| Mailbox::default()).collect(),
+            shard_count: Arc::default(),
             cycle_length: Arc::default(),
         }
+    }
+
+    /// Returns the roles of the workers. They are not split before the node belongs to a cluster.
+    #[inline]
+    pub fn get_layout(&self) -> WorkerLayout {
+        let worker_count = self.mailboxes.len();
+        WorkerLayout { worker_count, shard_count: self.shard_count.get().copied().unwrap_or(worker_count) }
+    }
+
+    /// Must precede the first event for the owner of a group.
+    pub(crate) fn set_shard_count(&self, shard_count: usize) {
+        self.shard_count.set(shard_count).expect("a node joins one cluster");
     }
 
     /// Returns the number of workers.

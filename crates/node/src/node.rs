@@ -19,8 +19,8 @@ use crate::cluster::{CachedMap, load_saved_map};
 use crate::identity::Identity;
 use crate::local_node::LocalNode;
 use crate::{
-    AddressBook, Environment, InitError, JoinedNode, Mailboxes, NodeConfig, NodeError, NodeParts,
-    RunningNode, StopClaim, VersionGate,
+    AddressBook, Budgets, Environment, InitError, JoinedNode, Mailboxes, NodeConfig, NodeError, NodeParts,
+    RunningNode, StopClaim, VersionGate, WorkerLayout,
 };
 
 #[derive(Clone)]
@@ -176,6 +176,16 @@ impl Node {
     /// Returns the node's settings.
     pub fn get_config(&self) -> &NodeConfig {
         &self.local.config
+    }
+
+    /// See [`Mailboxes::get_layout`].
+    pub fn get_layout(&self) -> WorkerLayout {
+        self.local.get_layout()
+    }
+
+    /// Returns the division of the memory budget for [`Self::get_layout`].
+    pub fn get_budgets(&self) -> Budgets {
+        self.local.get_budgets()
     }
 
     /// Returns the values of `cluster set` in the node's cluster map.

@@ -124,7 +124,7 @@ impl JoinedNode {
             })
             .collect();
         for group in groups {
-            workers[usize::from(group.group.get_worker(self.node.config.worker_count))].groups.push(group);
+            workers[self.node.workers.get_owner(group.group)].groups.push(group);
         }
         Ok(NodeParts { node, workers, services, wal_committer, trust })
     }

@@ -84,7 +84,8 @@ fn create_tiering_context(
     descriptor: &ClusterDescriptor,
     store: Arc<ReplicaStore>,
 ) -> Arc<TieringContext> {
-    let budgets = node.config.get_budgets();
+    let (budgets, layout) = (node.get_budgets(), node.get_layout());
+    let read_bytes_per_worker = budgets.stored_read_bytes * layout.shard_count / layout.worker_count;
     let config = TieringConfig {
         flush_interval: node.config.flush_interval,
         overrides: node.overrides.clone(),
@@ -94,8 +95,8 @@ fn create_tiering_context(
         compaction_budget_bytes: budgets.compaction_bytes,
         footer_cache_bytes: budgets.footer_cache_bytes,
         block_cache_bytes: budgets.object_cache_bytes,
-        local_read_bytes: budgets.stored_read_bytes / 4,
-        cold_read_bytes: budgets.stored_read_bytes / 4 * 3,
+        local_read_bytes: read_bytes_per_worker / 4,
+        cold_read_bytes: read_bytes_per_worker / 4 * 3,
         worker_count: node.config.worker_count,
         archive: node.config.tuning.tiering.archive.limit_entry_memory(budgets.unsaved_bytes),
         restore_source: descriptor.restore_source,

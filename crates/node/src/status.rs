@@ -75,7 +75,7 @@ impl RunningNode {
     /// Collects the counters of all workers.
     pub(crate) async fn get_stats(&self) -> NodeStats {
         let shared = &self.shared;
-        let worker_stats = self.node.workers.call_all(WorkerRequest::GetStats).await;
+        let worker_stats = self.node.workers.call_all_routers(WorkerRequest::GetStats).await;
         let (shards, routers): (Vec<_>, _) = worker_stats.into_iter().unzip();
         NodeStats {
             missing_voter_count: self.reporter.get_missing_voter_count().await,

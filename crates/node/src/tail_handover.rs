@@ -22,7 +22,7 @@ impl RunningNode {
         while self.health.find_tail_deadline().is_some()
             && Instant::now() < deadline.min(progress_time + STALL_TIMEOUT)
         {
-            let stats = self.node.workers.call_all(WorkerRequest::GetStats).await;
+            let stats = self.node.workers.call_all_routers(WorkerRequest::GetStats).await;
             let counts = stats.iter().map(|(_, router)| router.open_tail_count);
             let excess_count: usize = counts.map(|count| count.saturating_sub(MAX_FINAL_TAIL_COUNT)).sum();
             if excess_count == 0 {

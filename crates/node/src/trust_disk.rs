@@ -132,7 +132,7 @@ impl DiskTrust {
     /// Returns the generation of `node` in each of this node's logs.
     pub(crate) async fn list_generations(&self, node: NodeId) -> Vec<(GroupId, MemberGeneration)> {
         let mut generations = Vec::new();
-        for worker in 0..self.node.config.worker_count {
+        for worker in 0..self.node.get_layout().shard_count {
             generations.extend(
                 self.node
                     .workers
@@ -180,7 +180,7 @@ impl DiskTrust {
             }
             members.entry(self.node.workers.get_owner(group)).or_default().push((group, member));
         }
-        for worker in 0..self.node.config.worker_count {
+        for worker in 0..self.node.get_layout().shard_count {
             let members = members.remove(&worker).unwrap_or_default();
             if let Some(group) = self
                 .node

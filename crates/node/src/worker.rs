@@ -162,8 +162,7 @@ impl Worker {
             router_seed,
             groups,
         } = parts;
-        let (node_id, worker_count, budgets) =
-            (node.config.node_id, node.config.worker_count, node.config.get_budgets());
+        let (node_id, layout, budgets) = (node.config.node_id, node.get_layout(), node.get_budgets());
         let group_count = descriptor.group_count;
         let start_time = Instant::now();
         let shard_config = ShardConfig {
@@ -171,7 +170,8 @@ impl Worker {
             run_id: node.environment.run_id,
             initial_uptime: start_time - node.start_time,
             worker: index,
-            worker_count,
+            worker_count: layout.worker_count,
+            shard_count: layout.shard_count,
             group_count,
             is_restored_cluster: descriptor.restore_source.is_some(),
             seed: shard_seed,
@@ -192,14 +192,15 @@ impl Worker {
         // With one replica, the check needs a coordinator to tell a discarded copy from a later directory.
         let metadata_group = map.get_metadata_group();
         shard.require_directory_check((descriptor.replica_count == 1).then_some(metadata_group));
+        let has_clients = layout.get_client_workers().contains(&index.into());
         let router = RouterHandle::new(RouterConfig {
             node_id,
             worker: index,
             partitioning: descriptor.get_partitioning(),
             seed: router_seed,
-            memory_budget_bytes: budgets.router_bytes,
+            memory_budget_bytes: if has_clients { budgets.router_bytes } else { budgets.task_router_bytes },
         });
-        let mut context = ShardContext::new(node_id, index, worker_count, shard, router);
+        let mut context = ShardContext::new(node_id, index, layout.shard_count, shard, router);
         for (group, _) in map.iter_groups() {
             context.set_placement(group, &map);
         }
@@ -308,6 +309,9 @@ impl Worker {
         // The router measures silence only from its own first request, which may come long after the failure.
         for node in self.context.shard.handle_tick(now, self.node.get_wall_time()) {
             self.context.router.handle_link_reset(node, now);
+            for worker in self.node.get_layout().iter_dependent_workers(self.index.into()) {
+                self.node.workers.mailboxes.push_event(worker, Event::PeerTimeout(node));
+            }
         }
         self.context.router.set_wall_time(self.node.get_wall_time());
         self.context.router.handle_tick(now);
@@ -391,8 +395,12 @@ impl Worker {
                     self.shared.active_runs.record_link_reset(node);
                 }
             }
+            Event::PeerTimeout(node) => self.context.router.handle_link_reset(node, now),
             Event::LinkBacklog { node, is_large_message } => {
-                self.context.shard.handle_link_backlog(node, is_large_message, now);
+                // A shard without groups has no timers, and would probe `node` for nothing.
+                if self.node.get_layout().owns_groups(self.index.into()) {
+                    self.context.shard.handle_link_backlog(node, is_large_message, now);
+                }
                 self.context.router.handle_link_backlog(node, now);
                 outbox.remote.record_backlog(node);
             }

@@ -19,7 +19,7 @@ pub(crate) struct Workers {
 impl Workers {
     /// Returns the worker that owns the replica of `group`.
     pub fn get_owner(&self, group: GroupId) -> usize {
-        group.get_worker(self.mailboxes.get_worker_count()).into()
+        group.get_worker(self.mailboxes.get_layout().shard_count).into()
     }
 
     pub fn send_request(&self, worker: usize, request: WorkerRequest) {
@@ -64,10 +64,23 @@ impl Workers {
         self.call_worker(self.get_owner(group), build_request)
     }
 
-    /// Calls every worker, and returns the results in the order of the workers.
+    /// Calls every worker that owns groups, and returns the results in the order of the workers.
     pub async fn call_all<T>(&self, build_request: impl Fn(Sender<T>) -> WorkerRequest) -> Vec<T> {
-        let workers = 0..self.mailboxes.get_worker_count();
-        let calls: Vec<_> = workers.map(|worker| self.call_worker(worker, &build_request)).collect();
+        self.call_first_workers(self.mailboxes.get_layout().shard_count, build_request).await
+    }
+
+    /// Like [`Self::call_all`], but includes the workers without groups.
+    pub async fn call_all_routers<T>(&self, build_request: impl Fn(Sender<T>) -> WorkerRequest) -> Vec<T> {
+        self.call_first_workers(self.mailboxes.get_worker_count(), build_request).await
+    }
+
+    async fn call_first_workers<T>(
+        &self,
+        worker_count: usize,
+        build_request: impl Fn(Sender<T>) -> WorkerRequest,
+    ) -> Vec<T> {
+        let calls: Vec<_> =
+            (0..worker_count).map(|worker| self.call_worker(worker, &build_request)).collect();
         futures::future::join_all(calls).await
     }
 

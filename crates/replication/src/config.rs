@@ -42,6 +42,8 @@ pub struct ShardConfig {
     pub worker: WorkerIndex,
     /// The node's number of workers.
     pub worker_count: usize,
+    /// The number of those that own groups. They come first, and the shards of the others stay empty.
+    pub shard_count: usize,
     /// Number of groups that own streams. The metadata group has this ID, and higher ones are ignored.
     pub group_count: u32,
     /// Whether each group refuses clients until it has been restored from a lost cluster's objects.

@@ -12,8 +12,8 @@ use crate::group::Group;
 const _: () = assert!(size_of::<Group>() <= MAX_PREFETCH_BYTES);
 
 pub(crate) struct GroupTable {
-    worker_count: usize,
-    /// Indexed by `group / worker_count`.
+    shard_count: usize,
+    /// Indexed by `group / shard_count`.
     slots: Vec<Option<Box<Group>>>,
     /// For each slot, a time at or before its group's next deadline. It is apart from the groups so
     /// that a tick reads only a few cache lines.
@@ -26,9 +26,9 @@ pub(crate) struct GroupTable {
 
 impl GroupTable {
     pub(crate) fn new(config: &ShardConfig) -> Self {
-        let slot_count = (config.group_count as usize + 1).div_ceil(config.worker_count);
+        let slot_count = (config.group_count as usize + 1).div_ceil(config.shard_count);
         Self {
-            worker_count: config.worker_count,
+            shard_count: config.shard_count,
             slots: std::iter::repeat_with(|| None).take(slot_count).collect(),
             wakeup_times: vec![Duration::MAX; slot_count],
             ready_groups: Vec::new(),
@@ -37,7 +37,7 @@ impl GroupTable {
     }
 
     fn get_slot_index(&self, id: GroupId) -> usize {
-        (id.0 / self.worker_count as u32) as usize
+        (id.0 / self.shard_count as u32) as usize
     }
 
     pub(crate) fn insert(&mut self, group: Group) {

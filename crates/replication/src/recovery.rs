@@ -212,7 +212,7 @@ impl Recovery {
         batch
     }
 
-    /// Returns the replicas, each for the shard of worker `group.get_worker(worker_count)`.
+    /// Returns the replicas, each for the shard of worker `group.get_worker(shard_count)`.
     pub fn finish(self) -> impl Iterator<Item = RecoveredGroup> {
         let empty_replica = SavedReplica::create_empty();
         self.groups.into_values().filter(move |recovered| recovered.state.replica != empty_replica)

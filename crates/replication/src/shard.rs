@@ -166,7 +166,7 @@ impl Shard {
     fn receive_raft_message(&mut self, from: NodeId, id: GroupId, message: RaftMessage) {
         if self.groups.get_mut(id).is_none() {
             let config = &self.context.config;
-            let is_owned = id.0 <= config.group_count && id.get_worker(config.worker_count) == config.worker;
+            let is_owned = id.0 <= config.group_count && id.get_worker(config.shard_count) == config.worker;
             if !is_owned || !matches!(message.body, RaftBody::Append { .. } | RaftBody::VoteRequest { .. }) {
                 return;
             }

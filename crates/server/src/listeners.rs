@@ -70,12 +70,14 @@ async fn accept_connection(listener: &TcpListener, descriptor_percent: u64) -> T
     }
 }
 
-/// Gives each client connection to the worker that has the fewest.
+/// Gives each client connection to the worker that has the fewest, among those that serve clients.
 pub(crate) async fn accept_clients(listener: TcpListener, server: Arc<Server>) {
     let startup_permits = Arc::new(Semaphore::new(MAX_STARTUP_CONNECTIONS));
     loop {
         let stream = accept_connection(&listener, CLIENT_DESCRIPTOR_PERCENT).await;
-        match server.get_workers().iter().min_by_key(|worker| worker.get_connection_count()) {
+        // The layout is final once there are workers, so it is read after them.
+        let workers = server.get_workers().iter().skip(server.node.get_layout().get_client_workers().start);
+        match workers.min_by_key(|worker| worker.get_connection_count()) {
             Some(worker) => worker.add_client(stream).await,
             None => {
                 let Ok(permit) = startup_permits.clone().try_acquire_owned() else { continue };

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{join, join3, pending, select, try_join_all};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tailwater_gateway::AccessConfig;
-use tailwater_node::{Node, NodeError, WalCommitter};
+use tailwater_node::{Node, NodeError, WalCommitter, WorkerLayout};
 use tailwater_storage::LocalDisk;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
@@ -86,7 +86,7 @@ impl Server {
             keys: self.credentials.token_keys.clone(),
             token_cache_bytes: settings.memory_budget_bytes as usize
                 / TOKEN_CACHE_DIVISOR
-                / settings.worker_count,
+                / self.node.get_layout().get_client_workers().len(),
             allowed_origins: settings.security.allowed_origins.clone(),
             allows_any_host: settings.security.is_insecure,
         }
@@ -275,7 +275,8 @@ async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
     let workers = start_worker_threads(&server, parts.workers)?;
     server.workers.get_or_init(|| workers);
     server.phase.send_replace(Phase::Serving);
-    tracing::info!(%cluster_id, worker_count = server.settings.worker_count, "serving");
+    let WorkerLayout { worker_count, shard_count } = server.node.get_layout();
+    tracing::info!(%cluster_id, worker_count, shard_count, "serving");
     // The WAL thread ends without an error in a clean stop, which then still has to publish its position.
     try_join_all(threads.into_iter().map(async |thread| anyhow::Ok(thread.await??))).await?;
     pending().await

@@ -89,6 +89,11 @@ pub struct Settings {
     pub(crate) data_directory: PathBuf,
     pub(crate) zone: String,
     pub(crate) worker_count: usize,
+    /// The workers that own groups and read peer connections. If there are others, only those serve clients. With two
+    /// workers in a large cluster, that lowers latency, because neither waits for the other in each step of a commit.
+    /// But one role cannot use the other's idle time, which lowers the throughput of a node that is limited by CPU time.
+    /// `None` lets the size of the cluster decide. See `journal/peer-turns.md`.
+    pub(crate) shard_count: Option<usize>,
     pub(crate) memory_budget_bytes: u64,
     pub(crate) http_listen: SocketAddr,
     /// By default, derived from the bound address of the client listener.
@@ -189,6 +194,11 @@ impl Settings {
         let worker_count = values
             .take_value("node.threads")?
             .unwrap_or(core_count.min(get_max_worker_count(memory_budget_bytes)));
+        let shares_connections = values.take_value("peer.share_connections")?;
+        // Split roles need shared connections.
+        let shard_count = values
+            .take_value("node.replication_threads")?
+            .or((shares_connections == Some(false)).then_some(worker_count));
         let planner = PlannerConfig::default();
         let loopback_address = |port| SocketAddr::from(([127, 0, 0, 1], port));
         Ok(Self {
@@ -196,6 +206,7 @@ impl Settings {
             data_directory: values.take_value("node.data_dir")?.unwrap_or_else(|| "tailwater-data".into()),
             zone: values.take_nonempty_text("node.zone")?.unwrap_or_else(|| "default".into()),
             worker_count,
+            shard_count,
             allows_polling: values.take_value("node.busy_polling")?.unwrap_or(worker_count < core_count),
             memory_budget_bytes,
             http_listen: values.take_value("http.listen")?.unwrap_or(loopback_address(4437)),
@@ -207,7 +218,7 @@ impl Settings {
                 .unwrap_or(DEFAULT_BATCH_DELAY),
             sse_rotation_interval: values.take_duration("http.sse_rotation_interval", 900)?,
             peer_listen: values.take_value("peer.listen")?.unwrap_or(loopback_address(4537)),
-            shares_connections: values.take_value("peer.share_connections")?,
+            shares_connections,
             max_mesh_node_count: values.take_value("peer.max_mesh_nodes")?,
             faulty_stream_name: None,
             compression: values.take_value("peer.compression")?.unwrap_or_default(),
@@ -255,6 +266,17 @@ impl Settings {
                 "node.threads",
                 format!("{} is not in 1 to {MAX_WORKER_COUNT}", self.worker_count),
             );
+        }
+        let (worker_count, shard_count) = (self.worker_count, self.shard_count.unwrap_or(self.worker_count));
+        if !(1..=worker_count).contains(&shard_count) {
+            let cause = format!("{shard_count} is not in 1 to node.threads={worker_count}");
+            return reject("node.replication_threads", cause);
+        }
+        if shard_count < worker_count && self.shares_connections == Some(false) {
+            let cause = format!(
+                "{shard_count} is below node.threads={worker_count}, which requires peer.share_connections=true"
+            );
+            return reject("node.replication_threads", cause);
         }
         if self.memory_budget_bytes > MAX_MEMORY_BUDGET.as_u64() {
             let budget = ByteSize(self.memory_budget_bytes);

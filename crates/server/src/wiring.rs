@@ -41,6 +41,7 @@ pub(crate) fn open_node(
         client_url: settings.get_client_url(http_address),
         seeds: settings.seeds.clone(),
         worker_count: settings.worker_count,
+        shard_count: settings.shard_count,
         memory_budget_bytes: settings.memory_budget_bytes,
         hot_budget_bytes: settings.hot_budget_bytes,
         lifecycle: settings.lifecycle,

@@ -88,7 +88,8 @@ pub(crate) fn start_worker_threads(
     let peer_count = server.node.get_addresses().count_nodes().saturating_sub(1);
     let has_many_peers = peer_count > workers.len();
     // One worker reads each connection, so with few peers some workers would read everything for the others.
-    let shares_connections = server.settings.shares_connections.unwrap_or(has_many_peers);
+    let shares_connections =
+        server.node.get_layout().is_split() || server.settings.shares_connections.unwrap_or(has_many_peers);
     tracing::debug!(peer_count, shares_connections, "starting the workers");
     let config = BatchConfig {
         max_batch_delay: server.settings.max_batch_delay,
@@ -118,7 +119,7 @@ fn build_link_table(server: &Server, workers: Range<WorkerIndex>, clock: &Arc<Ba
     LinkTable::new(OutboundConfig {
         cluster_id: server.node.get_descriptor().expect("workers start after joining").cluster_id,
         node_id: server.settings.node_id,
-        max_queued_bytes: server.node.get_config().get_budgets().send_queue_bytes * workers.len(),
+        max_queued_bytes: server.node.get_budgets().send_queue_bytes * workers.len(),
         workers,
         compression: server.settings.compression,
         clock: clock.clone(),
@@ -256,15 +257,14 @@ fn limit_unsent_bytes(stream: &std::net::TcpStream) {
 fn build_gateway_config(server: &Server) -> GatewayConfig {
     let defaults = GatewayConfig::default();
     let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
-    let max_connection_count =
-        (file_limit * CLIENT_FILE_PERCENT / 100) as usize / server.settings.worker_count;
+    let max_connection_count = (file_limit * CLIENT_FILE_PERCENT / 100) as usize;
     let connection_bytes = if server.credentials.http_tls.is_some() {
         BUDGET_BYTES_PER_TLS_CONNECTION
     } else {
         BUDGET_BYTES_PER_TAIL
     };
-    let budgeted_connection_count =
-        (server.settings.memory_budget_bytes / connection_bytes) as usize / server.settings.worker_count;
+    let budgeted_connection_count = (server.settings.memory_budget_bytes / connection_bytes) as usize;
+    let client_worker_count = server.node.get_layout().get_client_workers().len();
     GatewayConfig {
         cluster_id: server.node.get_descriptor().expect("workers start after joining").cluster_id,
         access: server.build_access_config(),
@@ -274,11 +274,12 @@ fn build_gateway_config(server: &Server) -> GatewayConfig {
             .filter(|interval| !interval.is_zero()),
         max_connection_count: max_connection_count
             .min(budgeted_connection_count)
-            .min(defaults.max_connection_count),
+            .min(defaults.max_connection_count * server.settings.worker_count)
+            / client_worker_count,
         overrides: server.node.get_setting_overrides().clone(),
         max_tail_count: (server.settings.memory_budget_bytes / BUDGET_BYTES_PER_TAIL) as usize
-            / server.settings.worker_count,
-        max_buffered_body_bytes: server.node.get_config().get_budgets().http_body_bytes,
+            / client_worker_count,
+        max_buffered_body_bytes: server.node.get_budgets().http_body_bytes,
         ..defaults
     }
 }

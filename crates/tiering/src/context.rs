@@ -60,7 +60,7 @@ pub struct TieringConfig {
     pub footer_cache_bytes: usize,
     /// Memory for cached, compressed blocks of objects, and for cached receipts.
     pub block_cache_bytes: usize,
-    /// The number of shards, each of which adds `local_read_bytes` and `cold_read_bytes` to the node's budgets.
+    /// The number of workers, each of which adds `local_read_bytes` and `cold_read_bytes` to the node's budgets.
     pub worker_count: usize,
     /// Memory for the pages that are being read from the local disk.
     pub local_read_bytes: usize,

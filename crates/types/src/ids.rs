@@ -60,9 +60,9 @@ impl std::str::FromStr for ClusterId {
 }
 
 impl GroupId {
-    /// Returns the worker that owns this group's replica on a node with `worker_count` workers.
-    pub fn get_worker(self, worker_count: usize) -> WorkerIndex {
-        (self.0 as usize % worker_count) as WorkerIndex
+    /// Returns the worker that owns this group's replica on a node where `shard_count` workers own groups.
+    pub fn get_worker(self, shard_count: usize) -> WorkerIndex {
+        (self.0 as usize % shard_count) as WorkerIndex
     }
 }
 

@@ -206,7 +206,8 @@ impl Host {
         let started = start_node(&node, &self).await?;
         let tasks = started.workers.into_iter().chain(started.services).chain([started.wal_writer]);
         tasks.for_each(|task| self.spawn_fallible(task));
-        process.routers.get_or_init(|| started.routers);
+        let client_workers = process.get_node().get_layout().get_client_workers();
+        process.routers.get_or_init(|| started.routers[client_workers].to_vec());
         count_path("node recovered");
         if cluster.bucket.lock_state().other_buckets.contains_key(&machine.id) {
             count_path("node runs with another bucket");
@@ -257,6 +258,7 @@ impl Host {
 
     fn build_config(&self) -> NodeConfig {
         let (settings, id) = (&self.cluster.settings, self.machine.id);
+        let worker_count = draw_range(1..=settings.max_worker_count);
         NodeConfig {
             node_id: id,
             zone: format!("zone-{}", id.0 % u32::from(settings.replica_count)),
@@ -267,7 +269,8 @@ impl Host {
                 .iter()
                 .map(|machine| Machine::format_address(machine.id))
                 .collect(),
-            worker_count: draw_range(1..=settings.max_worker_count),
+            worker_count,
+            shard_count: Some(worker_count),
             tuning: Tuning {
                 supported_versions: self
                     .cluster

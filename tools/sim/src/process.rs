@@ -45,7 +45,7 @@ pub(crate) struct Process {
     pub replaced: Flag,
     /// Set once the data directory is open.
     pub node: OnceCell<Arc<Node>>,
-    /// One for each worker. Set after recovery.
+    /// One for each worker that serves clients. Set after recovery.
     pub routers: OnceCell<Vec<RouterHandle>>,
     pub sample: RefCell<Option<Rc<Sample>>>,
     /// The process crashes inside its next blocking task of this priority.

@@ -34,7 +34,7 @@ pub(crate) struct Settings {
     pub group_count: u32,
     /// Each process run draws its worker count from one to this.
     pub max_worker_count: usize,
-    /// The settings of every node, apart from its identity and worker count.
+    /// The settings of every node, apart from its identity and workers.
     pub node: NodeConfig,
     pub stream_count: usize,
     pub max_record_bytes: usize,
@@ -72,6 +72,7 @@ impl Settings {
             client_url: String::new(),
             seeds: Vec::new(),
             worker_count: 1,
+            shard_count: None,
             memory_budget_bytes: 256 << 20,
             hot_budget_bytes: 1 << 30,
             flush_interval: Duration::from_secs(3),
@@ -202,6 +203,7 @@ fn draw_node_config(max_record_bytes: usize) -> NodeConfig {
         router_bytes: draw_limit(budgets.router_bytes, 4 * record_bytes + (64 << 10), 1 << 20),
         ..budgets
     });
+    node.tuning.budgets.iter_mut().for_each(|budgets| budgets.task_router_bytes = budgets.router_bytes);
     let log_bytes = node.get_budgets().log_bytes;
     node.tuning.max_wal_batch_bytes = (log_bytes < budgets.log_bytes)
         .then(|| log_bytes + 2 * (record_bytes as usize + MAX_MAINTENANCE_ENTRY_BYTES));

@@ -44,3 +44,4 @@ mod tiering;
 mod tls;
 mod upgrades;
 mod user_text;
+mod worker_roles;

@@ -17,10 +17,10 @@ pub(super) struct LoadController {
 }
 
 impl LoadController {
-    pub fn get_limits(&self, worker_count: usize, cycle_length: Duration) -> LoadLimits {
+    pub fn get_limits(&self, shard_count: usize, cycle_length: Duration) -> LoadLimits {
         LoadLimits {
             leader_capacity: self.weight.get_capacity(),
-            catch_up_bytes_per_second: self.pacer.get_rates().replica_copies / worker_count as u64,
+            catch_up_bytes_per_second: self.pacer.get_rates().replica_copies / shard_count as u64,
             cycle_length,
         }
     }

@@ -112,7 +112,7 @@ impl HealthMonitor {
         self.state
             .lock()
             .load
-            .get_limits(self.node.config.worker_count, self.node.workers.mailboxes.get_cycle_length())
+            .get_limits(self.node.get_layout().shard_count, self.node.workers.mailboxes.get_cycle_length())
     }
 
     pub(crate) fn mark_stopping(&self) {
@@ -197,6 +197,7 @@ impl HealthMonitor {
             replica_bytes: untiered_bytes + disk_space.rows.live_bytes,
             min_receive_rate: shared.snapshots.get_min_receive_rate(),
             min_scan_rate: MIN_SCAN_BYTES_PER_WORKER_SECOND * self.node.config.worker_count as u64,
+            worker_count: self.node.config.worker_count,
         }
     }
 

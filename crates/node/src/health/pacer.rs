@@ -94,6 +94,8 @@ pub(super) struct BackgroundLoad {
     pub min_receive_rate: u64,
     /// Scans always get this rate. Only what they use beyond it is spare.
     pub min_scan_rate: u64,
+    /// Includes the workers without groups.
+    pub worker_count: usize,
 }
 
 #[derive(Debug)]
@@ -156,7 +158,7 @@ impl BackgroundPacer {
             compute_rate(|load| load.sent_bytes.rewrites),
             (compute_rate(|load| load.sent_bytes.scans) - load.min_scan_rate as f64).max(0.0),
         ];
-        self.update_spare_rate(window, shards, used_rates.iter().sum());
+        self.update_spare_rate(window, shards, load.worker_count, used_rates.iter().sum());
         self.ingest_rate =
             window.update_average(self.ingest_rate, compute_rate(|load| load.ingested_bytes), TIME_CONSTANT);
 
@@ -180,8 +182,14 @@ impl BackgroundPacer {
         };
     }
 
-    fn update_spare_rate(&mut self, window: CommitWindow, shards: &[ShardHealth], used_rate: f64) {
-        let (min_rate, max_rate) = compute_rate_range(shards);
+    fn update_spare_rate(
+        &mut self,
+        window: CommitWindow,
+        shards: &[ShardHealth],
+        worker_count: usize,
+        used_rate: f64,
+    ) {
+        let (min_rate, max_rate) = compute_rate_range(shards, worker_count);
         let policy = select_policy(shards);
         let time_constant = policy.use_time_constant.max(window.duration);
         self.peak_used_rate =
@@ -218,7 +226,7 @@ impl BackgroundPacer {
     }
 
     fn update_min_copy_rate(&mut self, shards: &[ShardHealth], load: BackgroundLoad) -> f64 {
-        let (min_rate, max_rate) = compute_rate_range(shards);
+        let (min_rate, max_rate) = compute_rate_range(shards, load.worker_count);
         let copy_count: usize = shards.iter().map(|shard| shard.snapshot_group_count).sum();
         let complete_count: usize =
             shards.iter().map(|shard| shard.replica_count - shard.lagging_replica_count).sum();
@@ -236,8 +244,8 @@ impl BackgroundPacer {
     }
 }
 
-fn compute_rate_range(shards: &[ShardHealth]) -> (f64, f64) {
-    let worker_count = shards.len().max(1) as f64;
+fn compute_rate_range(shards: &[ShardHealth], worker_count: usize) -> (f64, f64) {
+    let worker_count = worker_count.max(1) as f64;
     (RATE_RANGE.0 * worker_count, RATE_RANGE.1 * select_policy(shards).max_rate_factor * worker_count)
 }
 

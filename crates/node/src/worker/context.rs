@@ -15,7 +15,7 @@ use tailwater_types::{GroupId, NodeId, WorkerIndex};
 pub(super) struct ShardContext {
     node_id: NodeId,
     worker: WorkerIndex,
-    worker_count: usize,
+    shard_count: usize,
     pub shard: Shard,
     pub router: RouterHandle,
     /// Accepted snapshots that wait for the next checkpoint.
@@ -29,12 +29,12 @@ impl ShardContext {
     pub fn new(
         node_id: NodeId,
         worker: WorkerIndex,
-        worker_count: usize,
+        shard_count: usize,
         shard: Shard,
         router: RouterHandle,
     ) -> Self {
         let (staged_snapshots, proposals, queue_delays) = Default::default();
-        Self { node_id, worker, worker_count, shard, router, staged_snapshots, proposals, queue_delays }
+        Self { node_id, worker, shard_count, shard, router, staged_snapshots, proposals, queue_delays }
     }
 
     /// Gives the router, and the shard if it owns `group`, the group's placement.
@@ -43,7 +43,7 @@ impl ShardContext {
         let is_moving =
             placement.is_moving() && !placement.precedes_survivor(self.node_id, map.replica_count);
         self.router.set_replicas(group, &placement.list_nodes());
-        match (group.get_worker(self.worker_count) == self.worker, is_moving) {
+        match (group.get_worker(self.shard_count) == self.worker, is_moving) {
             (true, true) => self.shard.set_target(group, &placement.voters),
             (true, false) => self.shard.set_preferred_leader(group, &placement.voters),
             (false, _) => {}

@@ -221,6 +221,7 @@ impl Drop for Process {
 pub struct Launcher {
     pub seed_count: u32,
     pub worker_count: usize,
+    pub shard_count: Option<usize>,
     /// Nodes with different prefixes have different addresses and seeds.
     pub address_prefix: &'static str,
     pub flush_interval: Duration,
@@ -255,6 +256,7 @@ impl Launcher {
             client_url: format!("http://{address}"),
             seeds: (1..=self.seed_count).map(format_address).collect(),
             worker_count: self.worker_count,
+            shard_count: self.shard_count,
             memory_budget_bytes: 256 << 20,
             hot_budget_bytes: self.hot_budget_bytes,
             lifecycle: self.lifecycle,
@@ -346,7 +348,7 @@ async fn run_node(
     router_sender: oneshot::Sender<RouterHandle>,
 ) -> Result<(), NodeError> {
     let started = start_node(&platform.node, &platform).await?;
-    router_sender.send(started.routers[0].clone()).ok();
+    router_sender.send(started.routers[platform.node.get_layout().get_client_workers().start].clone()).ok();
     let mut tasks =
         try_join_all(started.services.into_iter().chain(started.workers).chain([started.wal_writer]));
     let is_paused =
@@ -377,6 +379,7 @@ pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
         let launcher = Launcher {
             seed_count: 3,
             worker_count: 2,
+            shard_count: None,
             address_prefix: "a",
             flush_interval: Duration::from_secs(2),
             hot_retention: Duration::ZERO,

@@ -54,7 +54,7 @@ impl Context {
         Heartbeat {
             run_id: self.config.run_id,
             worker: self.config.worker,
-            worker_count: self.config.worker_count as u8,
+            worker_count: self.config.shard_count as u8,
             wall_time,
             uptime_ms: self.get_uptime_ms(),
             echo: None,

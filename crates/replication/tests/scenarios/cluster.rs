@@ -191,6 +191,7 @@ impl TestCluster {
                 initial_uptime: Duration::from_secs(id.into()),
                 worker: 0,
                 worker_count: 1,
+                shard_count: 1,
                 group_count: 1,
                 is_restored_cluster: false,
                 seed: id.into(),

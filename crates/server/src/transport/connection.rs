@@ -61,8 +61,8 @@ pub(super) struct PairKey {
 
 impl PairKey {
     /// Returns the index of the worker that reads all of the pair's connections.
-    pub fn select_reader(self, worker_count: usize) -> usize {
-        self.worker.map_or(self.node.0 as usize, usize::from) % worker_count
+    pub fn select_reader(self, shard_count: usize) -> usize {
+        self.worker.map_or(self.node.0 as usize, usize::from) % shard_count
     }
 }
 

@@ -84,7 +84,7 @@ impl Readers {
     }
 
     pub(super) async fn add_connection(&self, connection: NewConnection) -> io::Result<()> {
-        let channel = &self.channels[connection.key.select_reader(self.channels.len())];
+        let channel = &self.channels[connection.key.select_reader(self.mailboxes.get_layout().shard_count)];
         channel.send(connection).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 

@@ -234,7 +234,7 @@ impl Link {
     async fn deliver_frames(&self, receiver: &Process, follows_loss: bool) {
         let (network, (source_id, destination_id)) = (&self.cluster.network, self.path);
         let mailboxes = receiver.get_node().get_mailboxes();
-        let receiving_worker = (usize::from(self.worker) % mailboxes.get_worker_count()) as WorkerIndex;
+        let receiving_worker = (usize::from(self.worker) % mailboxes.get_layout().shard_count) as WorkerIndex;
         let mut dispatcher = MessageDispatcher::new(mailboxes.clone(), receiving_worker);
         let reader_key = (receiver.run_id, source_id, self.worker);
         if network.readers.borrow_mut().insert(reader_key, self.source.run_id).is_some() || follows_loss {

@@ -47,7 +47,7 @@ impl Invariant for Memory {
     }
 
     fn check_sample(&mut self, cluster: &Cluster, process: &Process, sample: &Sample) {
-        let (node, budgets) = (process.node_id, process.get_node().get_config().get_budgets());
+        let (node, budgets) = (process.node_id, process.get_node().get_budgets());
         let slack_bytes = IN_FLIGHT_RECORD_COUNT * get_max_entry_bytes(cluster);
         for shard in &sample.stats.shards {
             // Followers drop entries at five quarters of the budget, and then apply the log that they hold.
@@ -60,7 +60,7 @@ impl Invariant for Memory {
             );
         }
         for router in &sample.stats.routers {
-            let limit_bytes = budgets.router_bytes + slack_bytes;
+            let limit_bytes = budgets.router_bytes.max(budgets.task_router_bytes) + slack_bytes;
             verify!(
                 CHECK,
                 router.request_bytes + router.window_bytes <= limit_bytes,
