@@ -151,3 +151,6 @@ A restore follows the record in `<cluster ID>/recoveries/` from a group's last e
 To get the earlier streams of a group that `cluster recover` started empty, restore a copy of the bucket without
 `<cluster ID>/<epoch>/<group>/` and `<cluster ID>/references/<group>/`. That can bring deleted streams back. After a
 recovery from copies, also remove `<cluster ID>/recoveries/`, and use `--accept-loss`. The streams can then have a drill's bytes.
+
+A restore cannot do that by itself. A drill that empties a group leaves the same objects as a real recovery from copies. After the real one, clients have seen those streams
+vanish and may have reused their names, and their deletions before it may be in no object.

@@ -162,65 +162,61 @@ fn cut_overwritten_append_beside_copy_whose_observer_was_silent_at_its_start() {
     assert_overwritten_append_is_cut(Interruption::SilentObserver);
 }
 
+/// What a drill starts before it runs `cluster recover`.
+#[derive(Debug, Clone, Copy)]
+enum Drill {
+    /// Copies of all directories, from before or after the last append.
+    Copies { has_append: bool },
+    /// A snapshot of one follower, which leaves no sign of a copy.
+    Snapshot { has_append: bool },
+}
+
 /// Of the two voters with the last append, only the follower returns.
+fn assert_append_of_original_is_kept(drill: Drill) {
+    run_test(async |mut launcher| {
+        let (mut machines, mut processes) = create_tiered_cluster(&mut launcher).await;
+        let leader_index = find_leader_index(&processes).await;
+        let leader = processes.remove(leader_index);
+        let follower_ids = [0, 1].map(|index| get_node_id(&processes[index]));
+        processes.pop();
+        let earlier_copies = machines.each_ref().map(Machine::copy_files);
+        let end = append_text(&leader, "last").await.unwrap();
+        drop((leader, processes));
+        let processes = match drill {
+            Drill::Copies { has_append: false } => launcher.start_nodes(&earlier_copies),
+            Drill::Copies { has_append: true } => {
+                launcher.start_nodes(&machines.each_ref().map(Machine::copy_files))
+            }
+            Drill::Snapshot { has_append } => {
+                let id = follower_ids[usize::from(!has_append)];
+                vec![launcher.start_node(id, &snapshot_machines(&machines)[id as usize - 1]).unwrap()]
+            }
+        };
+        sleep(Duration::from_secs(3)).await;
+        recover_groups(&processes[0]).await;
+        sleep(Duration::from_secs(20)).await;
+        drop(processes);
+
+        machines[leader_index] = Machine::default();
+        let originals = launcher.start_nodes(&machines);
+        sleep(Duration::from_secs(5)).await;
+        recover_groups(&originals[0]).await;
+        let tail_offset = get_stream_info(&originals[0], 0).await.tail_offset;
+        assert_eq!(tail_offset, end.offset, "an acknowledged append is cut after {drill:?}");
+    });
+}
+
 #[test]
 fn keep_acknowledged_append_of_original_after_recovered_drill() {
-    for is_append_copied in [true, false] {
-        run_test(async |mut launcher| {
-            let (mut machines, mut processes) = create_tiered_cluster(&mut launcher).await;
-            let leader_index = find_leader_index(&processes).await;
-            let leader = processes.remove(leader_index);
-            processes.pop();
-            let earlier_copies = machines.each_ref().map(Machine::copy_files);
-            let end = append_text(&leader, "last").await.unwrap();
-            drop((leader, processes));
-            let copies =
-                if is_append_copied { machines.each_ref().map(Machine::copy_files) } else { earlier_copies };
-            let drill = launcher.start_nodes(&copies);
-            sleep(Duration::from_secs(3)).await;
-            recover_groups(&drill[0]).await;
-            sleep(Duration::from_secs(20)).await;
-            drop(drill);
-
-            machines[leader_index] = Machine::default();
-            let originals = launcher.start_nodes(&machines);
-            sleep(Duration::from_secs(5)).await;
-            recover_groups(&originals[0]).await;
-            let tail_offset = get_stream_info(&originals[0], 0).await.tail_offset;
-            assert_eq!(tail_offset, end.offset, "an acknowledged append is cut");
-        });
+    for has_append in [true, false] {
+        assert_append_of_original_is_kept(Drill::Copies { has_append });
     }
 }
 
-/// The drill leaves no sign of a copy, and its position outdates one of the two remaining originals.
 #[test]
 fn keep_acknowledged_append_of_original_after_recovered_drill_on_snapshot() {
-    for is_holder_drilled in [true, false] {
-        run_test(async |mut launcher| {
-            let (mut machines, mut processes) = create_tiered_cluster(&mut launcher).await;
-            let leader_index = find_leader_index(&processes).await;
-            let leader = processes.remove(leader_index);
-            let drilled_id = get_node_id(&processes[usize::from(!is_holder_drilled)]);
-            processes.pop();
-            let end = append_text(&leader, "last").await.unwrap();
-            drop((leader, processes));
-            let snapshot = &snapshot_machines(&machines)[drilled_id as usize - 1];
-            let drill = launcher.start_node(drilled_id, snapshot).unwrap();
-            sleep(Duration::from_secs(3)).await;
-            recover_groups(&drill).await;
-            sleep(Duration::from_secs(20)).await;
-            drop(drill);
-
-            machines[leader_index] = Machine::default();
-            let originals = launcher.start_nodes(&machines);
-            sleep(Duration::from_secs(5)).await;
-            recover_groups(&originals[0]).await;
-            let tail_offset = get_stream_info(&originals[0], 0).await.tail_offset;
-            assert_eq!(
-                tail_offset, end.offset,
-                "an acknowledged append is cut; is_holder_drilled: {is_holder_drilled}"
-            );
-        });
+    for has_append in [true, false] {
+        assert_append_of_original_is_kept(Drill::Snapshot { has_append });
     }
 }
 
