@@ -36,26 +36,43 @@ build_program() {
   rm -rf "$directory/target/$host"
 }
 
-# generate_load SECONDS RATE [OPTION...]
+# start_cluster NAME [OPTION...]
+start_cluster() {
+  "$directory/tailwater" dev --port "$port" --data-dir "$directory/$1" --set node.threads=2 \
+    --set tiering.flush_interval=20s --set tiering.hot_retention=5s "${@:2}" &
+  until [[ -f $directory/$1/cluster.json ]]; do
+    kill -0 $!
+    sleep 0.1
+  done
+}
+
+# generate_load SCHEME SECONDS RATE [OPTION...]
 generate_load() {
-  LLVM_PROFILE_FILE=/dev/null "$directory/tailwater" bench --threads 2 --warmup 0s --duration "$1s" --rate "${@:2}" \
-    --drain-timeout 5m --endpoint "http://127.0.0.1:$port,http://127.0.0.1:$((port + 1)),http://127.0.0.1:$((port + 2))" |
-    tail -n 1
+  local url=$1://127.0.0.1
+  LLVM_PROFILE_FILE=/dev/null "$directory/tailwater" bench --threads 2 --warmup 0s --duration "$2s" --rate "${@:3}" \
+    --drain-timeout 5m --endpoint "$url:$port,$url:$((port + 1)),$url:$((port + 2))" | tail -n 1
 }
 
 build_program "-Cprofile-generate=$directory/profiles" "$directory/tailwater"
 
-"$directory/tailwater" dev --port "$port" --data-dir "$directory/cluster" --set node.threads=2 \
-  --set tiering.flush_interval=20s --set tiering.hot_retention=5s &
-until [[ -f $directory/cluster/cluster.json ]]; do
-  kill -0 $!
-  sleep 0.1
-done
-generate_load 8 20000 --routing leader
-generate_load 8 25000 --routing leader --batch-interval 2ms --idle-tails 20000
-generate_load 4 5000 --http 1.1 --content-type application/json
-generate_load 4 5000 --streams 10000 --initial-bytes 4KiB --history-rate 500 --viral-readers 2000
+start_cluster open
+generate_load http 8 20000 --routing leader
+generate_load http 8 25000 --routing leader --batch-interval 2ms --idle-tails 20000
+generate_load http 4 5000 --http 1.1 --content-type application/json
+generate_load http 4 5000 --streams 10000 --initial-bytes 4KiB --history-rate 500 --viral-readers 2000
 # A node writes its profile when it exits.
+stop_cluster
+
+# TLS and tokens need training too, or the compiler treats them as cold. A node of a large cluster has about 192 groups.
+keys=$directory/keys
+"$directory/tailwater" keys generate --directory "$keys" >/dev/null 2>&1
+TAILWATER_TOKEN=$("$directory/tailwater" token --keys "$keys/token-keys.json" --all --allow read,write,close,admin,routes)
+export TAILWATER_TOKEN TAILWATER_CA_FILE=$keys/ca.pem
+start_cluster secure --groups 192 --set "auth.keys_file=$keys/token-keys.json" --set "peer.tls_ca=$keys/ca.pem" \
+  --set "http.tls_certificate=$keys/http.pem" --set "http.tls_key=$keys/http-key.pem" \
+  --set "peer.tls_certificate=$keys/peer.pem" --set "peer.tls_key=$keys/peer-key.pem"
+generate_load https 12 25000 --routing leader --batch-interval 1ms --idle-tails 20000
+generate_load https 8 20000 --routing ready
 stop_cluster
 
 "$profdata" merge --output "$directory/merged.profdata" "$directory/profiles"
