@@ -35,6 +35,8 @@ const CYCLES_PER_COMMIT: u32 = 2;
 /// A node with a shorter cycle has CPU time left. With a zone down, each group that it sheds loads the only other
 /// replica, so comparing such cycles would move all leaderships back and forth.
 const MIN_COMPARED_CYCLE: Duration = Duration::from_millis(10);
+/// The cycle shows a decrease of the weight only after this time. Further ones in between would overload the other zone.
+const CYCLE_SETTLING_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct WeightController {
@@ -47,6 +49,8 @@ pub(super) struct WeightController {
     is_decreasing: bool,
     /// For how long the node has been fast since the last change.
     fast_time: Duration,
+    /// The remaining time for which windows are ignored.
+    settling_time: Duration,
     /// Whether the catch-up after the start has ended.
     has_started: bool,
 }
@@ -59,6 +63,7 @@ impl Default for WeightController {
             ceiling: LeaderCapacity::MAX_WEIGHT,
             is_decreasing: false,
             fast_time: Duration::ZERO,
+            settling_time: Duration::ZERO,
             has_started: false,
         }
     }
@@ -72,10 +77,14 @@ fn list_peer_queue_delays(shards: &[ShardHealth]) -> Vec<Duration> {
     delays
 }
 
-/// Returns whether a third of the peers have shed leaderships. The ceiling then does not apply: where each machine is slow
+/// Returns whether a third of the peers have shed leaderships or are out of service. The ceiling then does not apply: where each machine is slow
 /// now and then, all ceilings would keep falling, and the last nodes with a high weight would lead everything.
 fn is_shedding_common(shards: &[ShardHealth]) -> bool {
-    is_common_among_peers(shards, |shard| shard.shedding_peer_count)
+    is_common_among_peers(shards, |shard| shard.shedding_peer_count) || has_few_followers(shards)
+}
+
+fn has_few_followers(shards: &[ShardHealth]) -> bool {
+    is_common_among_peers(shards, |shard| shard.impaired_peer_count)
 }
 
 fn is_common_among_peers(shards: &[ShardHealth], count_peers: fn(&ShardHealth) -> usize) -> bool {
@@ -92,13 +101,12 @@ pub(super) fn exclude_follower_delay(
     shards: &[ShardHealth],
     cycle_length: Duration,
 ) -> CommitWindow {
-    let has_few_followers = is_common_among_peers(shards, |shard| shard.impaired_peer_count);
     let estimate_delay = |delay: CommitDelay| CommitDelay {
         mean: delay.min + CYCLES_PER_COMMIT * cycle_length.max(MIN_COMPARED_CYCLE),
         ..delay
     };
     CommitWindow {
-        delay: if has_few_followers { window.delay.map(estimate_delay) } else { window.delay },
+        delay: if has_few_followers(shards) { window.delay.map(estimate_delay) } else { window.delay },
         ..window
     }
 }
@@ -129,6 +137,10 @@ impl WeightController {
             (self.capacity.weight, self.ratio, self.fast_time) = (MIN_WEIGHT, 1.0, Duration::ZERO);
             return;
         }
+        self.settling_time = self.settling_time.saturating_sub(window.duration);
+        if !self.settling_time.is_zero() {
+            return;
+        }
         let peer_delays = list_peer_queue_delays(shards);
         let ratio = window.delay.filter(|_| peer_delays.len() >= MIN_PEER_COUNT).map_or(1.0, |delay| {
             // The node's own minimum is part of the reference, so a distant zone is not slow.
@@ -138,6 +150,7 @@ impl WeightController {
         self.ratio = window.update_average(self.ratio, ratio, RATIO_TIME_CONSTANT);
         if self.ratio > DECREASE_RATIO {
             self.decrease_weight();
+            self.settling_time = if has_few_followers(shards) { CYCLE_SETTLING_TIME } else { Duration::ZERO };
         } else if self.ratio < INCREASE_RATIO && self.capacity.weight < LeaderCapacity::MAX_WEIGHT {
             self.increase_weight(window.duration, peer_delays.is_empty(), is_shedding_common(shards));
         }
@@ -247,6 +260,20 @@ mod tests {
         assert_eq!(get_final_weight(140.0, 2, 43.0, 20), LeaderCapacity::MAX_WEIGHT);
         assert_eq!(get_final_weight(43.0, 20, 140.0, 2), MIN_WEIGHT);
         assert_eq!(get_final_weight(20.0, 8, 20.0, 1), LeaderCapacity::MAX_WEIGHT);
+    }
+
+    #[test]
+    fn take_one_step_for_a_burst_and_recover_while_a_zone_is_down() {
+        let peer_commit_delays =
+            (1..4).map(|id| (NodeId(id), CommitWindow::create(24.0, 4).delay.unwrap())).collect();
+        let shards =
+            [ShardHealth { peer_commit_delays, peer_count: 6, impaired_peer_count: 3, ..Default::default() }];
+        let mut controller = WeightController::default();
+        for (window_count, delay_ms, expected_weight) in [(30, 44.0, 24), (100, 24.0, 32)] {
+            (0..window_count)
+                .for_each(|_| controller.update_weight(CommitWindow::create(delay_ms, 4), &shards, false));
+            assert_eq!(controller.capacity.weight, expected_weight);
+        }
     }
 
     #[test]
