@@ -100,7 +100,9 @@ impl LinkTable {
         let OutboundConfig { clock, mailboxes, workers, .. } = &self.config;
         self.write_links(|now| match clock.get_turn_timing() {
             Some(timing) => {
-                let input_time = mailboxes.find_oldest_unanswered_time(workers.clone());
+                // No commit waits for a worker without groups.
+                let shards_end = workers.end.min(mailboxes.get_layout().shard_count as WorkerIndex);
+                let input_time = mailboxes.find_oldest_unanswered_time(workers.start..shards_end);
                 WriteRule::Turns {
                     timing,
                     answered_time: input_time.map_or(now, |time| now.min(time.into_std())),
