@@ -419,6 +419,28 @@ mod tests {
     }
 
     #[test]
+    fn limit_replication_threads_by_threads_and_shared_connections() {
+        let load_shard_count = |assignments: &[&str]| {
+            let result = load("[node]\nthreads = 2\nmemory_budget = '1GiB'", &[], assignments);
+            result.map(|settings| settings.shard_count).map_err(|error| error.to_string())
+        };
+        assert_eq!(load_shard_count(&[]), Ok(None));
+        assert_eq!(load_shard_count(&["node.replication_threads=1"]), Ok(Some(1)));
+        assert_eq!(load_shard_count(&["peer.share_connections=false"]), Ok(Some(2)));
+        for (assignments, expected_text) in [
+            (&["node.replication_threads=0"][..], "0 is not in 1 to node.threads=2"),
+            (&["node.replication_threads=3"], "3 is not in 1 to node.threads=2"),
+            (&["node.replication_threads=1", "peer.share_connections=false"], "peer.share_connections=true"),
+        ] {
+            let message = load_shard_count(assignments).unwrap_err();
+            assert!(
+                message.contains("node.replication_threads") && message.contains(expected_text),
+                "{message}"
+            );
+        }
+    }
+
+    #[test]
     fn derive_client_url_from_the_listeners() {
         for (assignments, address, expected_url) in [
             (&[][..], "127.0.0.1:80", "http://127.0.0.1:80"),

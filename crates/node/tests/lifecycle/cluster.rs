@@ -78,6 +78,8 @@ pub struct Network {
     pub resolved_names: Arc<Mutex<Vec<String>>>,
     /// The source and destination of each message. A real node opens sockets for each such pair.
     pub used_links: Arc<Mutex<BTreeSet<(u32, u32)>>>,
+    /// While present, receives a copy of each message between nodes.
+    pub recorded_messages: Arc<Mutex<Option<Vec<Message>>>>,
 }
 
 impl Network {
@@ -141,6 +143,7 @@ impl Outbox for MemorySender {
         {
             return;
         }
+        self.network.recorded_messages.lock().iter_mut().for_each(|messages| messages.push(message.clone()));
         self.network.used_links.lock().insert((self.source.get_config().node_id.0, destination.0));
         let Some(address) = self.source.get_addresses().find_address(destination) else { return };
         let is_same_cluster = |node: &Arc<Node>| node.get_descriptor() == self.source.get_descriptor();
@@ -222,6 +225,7 @@ pub struct Launcher {
     pub seed_count: u32,
     pub worker_count: usize,
     pub shard_count: Option<usize>,
+    pub memory_budget_bytes: u64,
     /// Nodes with different prefixes have different addresses and seeds.
     pub address_prefix: &'static str,
     pub flush_interval: Duration,
@@ -257,7 +261,7 @@ impl Launcher {
             seeds: (1..=self.seed_count).map(format_address).collect(),
             worker_count: self.worker_count,
             shard_count: self.shard_count,
-            memory_budget_bytes: 256 << 20,
+            memory_budget_bytes: self.memory_budget_bytes,
             hot_budget_bytes: self.hot_budget_bytes,
             lifecycle: self.lifecycle,
             flush_interval: self.flush_interval,
@@ -380,6 +384,7 @@ pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
             seed_count: 3,
             worker_count: 2,
             shard_count: None,
+            memory_budget_bytes: 256 << 20,
             address_prefix: "a",
             flush_interval: Duration::from_secs(2),
             hot_retention: Duration::ZERO,

@@ -61,7 +61,16 @@ async fn tail_stream(router: &RouterHandle, name: StreamName) -> Vec<u8> {
 
 /// Writes and tails through the nodes at `gateway_indexes` before, during and after a fault.
 fn check_failover(gateway_indexes: &[usize], add_fault: impl FnOnce(&mut Faults)) {
+    check_failover_with_shard_count(None, gateway_indexes, add_fault);
+}
+
+fn check_failover_with_shard_count(
+    shard_count: Option<usize>,
+    gateway_indexes: &[usize],
+    add_fault: impl FnOnce(&mut Faults),
+) {
     run_test(async |mut launcher| {
+        launcher.shard_count = shard_count;
         let (_machines, mut processes) = launcher.create_cluster().await;
         if gateway_indexes.contains(&3) {
             processes.push(launcher.start_node(4, &Default::default()).unwrap());
@@ -94,6 +103,11 @@ fn check_failover(gateway_indexes: &[usize], add_fault: impl FnOnce(&mut Faults)
 #[test]
 fn serve_all_gateways_while_two_nodes_cannot_reach_each_other() {
     check_failover(&[0, 1, 2], |faults| faults.cut_links.extend([(1, 2), (2, 1)]));
+}
+
+#[test]
+fn relay_the_requests_of_workers_without_groups() {
+    check_failover_with_shard_count(Some(1), &[0, 1, 2], |faults| faults.cut_links.extend([(1, 2), (2, 1)]));
 }
 
 #[test]
@@ -131,10 +145,20 @@ fn fail_over_from_paused_leader_that_resumes() {
     check_failover(&[1, 2], |faults| faults.paused_nodes.extend([1]));
 }
 
-/// A routing client waits about this long before it turns to one of its leader's peers.
 #[test]
 fn complete_late_request_for_paused_leader_with_the_election() {
+    check_late_request_for_paused_leader(None);
+}
+
+#[test]
+fn complete_late_request_of_worker_without_groups_with_the_election() {
+    check_late_request_for_paused_leader(Some(1));
+}
+
+/// A routing client waits about this long before it turns to one of its leader's peers.
+fn check_late_request_for_paused_leader(shard_count: Option<usize>) {
     run_test(async |mut launcher| {
+        launcher.shard_count = shard_count;
         let (_machines, processes) = launcher.create_cluster().await;
         sleep(Duration::from_secs(10)).await;
         create_streams(&processes[1], 0..STREAM_COUNT).await;

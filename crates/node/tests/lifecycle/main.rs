@@ -24,6 +24,7 @@ mod retention;
 mod sole_voters;
 mod store_binding;
 mod upgrades;
+mod worker_roles;
 
 use std::time::Duration;
 
