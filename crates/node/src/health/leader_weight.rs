@@ -251,7 +251,7 @@ mod tests {
             let peer_delay = build_window(peer_commit_ms, peer_cycle_ms, &shards).delay.unwrap();
             shards[0].peer_commit_delays = (1..4).map(|id| (NodeId(id), peer_delay)).collect();
             let mut controller = WeightController::default();
-            for _ in 0..200 {
+            for _ in 0..300 {
                 controller.update_weight(build_window(commit_ms, cycle_ms, &shards), &shards, false);
             }
             controller.capacity.weight
