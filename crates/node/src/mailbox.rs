@@ -142,13 +142,14 @@ impl Mailboxes {
         self.mailboxes[usize::from(worker)].0.lock().unanswered_time = unanswered_time;
     }
 
-    /// Returns when the oldest event was queued that one of `workers` has yet to take, handle or sync.
+    /// Returns when the oldest event was queued that one of `workers` has yet to take, handle or sync. Workers
+    /// without groups do not count, since no commit waits for them.
     pub fn find_oldest_unanswered_time(&self, workers: Range<WorkerIndex>) -> Option<Instant> {
         let get_time = |worker| {
             let queue = self.mailboxes[usize::from(worker)].0.lock();
             queue.unanswered_time.or(queue.first_event_time)
         };
-        workers.filter_map(get_time).min()
+        workers.filter(|&worker| self.get_layout().owns_groups(worker.into())).filter_map(get_time).min()
     }
 
     /// Returns whether `worker` has input that it has not taken.
