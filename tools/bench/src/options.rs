@@ -100,7 +100,8 @@ pub struct ClientOptions {
     /// Concurrent requests per HTTP/2 connection, if the server allows as many
     #[arg(long, default_value = "1000")]
     pub(crate) streams_per_connection: NonZeroUsize,
-    /// Time after which a write or a stalled read is retried on another endpoint
+    /// Time after which a write or a stalled read is retried on another endpoint; it doubles up to 30 s while
+    /// a tail gets no response
     #[arg(long, default_value = "5s", value_parser = parse_duration)]
     pub(crate) request_timeout: Duration,
     /// When a failed request is sent again

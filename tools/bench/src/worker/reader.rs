@@ -15,6 +15,8 @@ use crate::stream_key::{StreamKey, StreamKind};
 
 const QUERY_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-').remove(b'.');
 const STALL_CHECK_INTERVAL: u64 = SECOND / 2;
+/// The default idle timeout of the client libraries.
+const MAX_READ_TIMEOUT: u64 = 30 * SECOND;
 /// The probability that a stall check moves an idle tail off a silent endpoint, which spreads the reconnections over
 /// about ten seconds. A node that answers ends its tails by itself.
 const IDLE_FAILOVER_PROBABILITY: f64 = 0.05;
@@ -52,6 +54,8 @@ pub struct Reader {
     /// The value of that header, with `--signing-key`.
     authorization: Option<Box<str>>,
     failure_count: u8,
+    /// The consecutive timeouts of a tail without a response.
+    timeout_count: u8,
     redirect_count: u8,
     first_byte: FirstByte,
     /// Whether it is included in `pending_reader_count`.
@@ -114,6 +118,7 @@ impl Worker<'_> {
                 format!("Bearer {}", tokens.sign_token(&subject, key.to_string())).into()
             }),
             failure_count: 0,
+            timeout_count: 0,
             redirect_count: 0,
             first_byte: FirstByte::NotMeasured,
             is_pending: false,
@@ -303,7 +308,7 @@ impl Worker<'_> {
 
     fn begin_response(&mut self, index: usize, head: ResponseHead) {
         let reader = &mut self.readers[index];
-        reader.waiting_since = 0;
+        (reader.waiting_since, reader.timeout_count) = (0, 0);
         let is_catch_up = matches!(reader.purpose, Purpose::CatchUp { .. });
         if !is_catch_up && std::mem::take(&mut reader.is_pending) {
             self.pending_reader_count -= 1;
@@ -415,8 +420,16 @@ impl Worker<'_> {
             };
             if !is_waiting || reader.waiting_since == 0 {
                 self.readers[index].waiting_since = if is_waiting { self.now } else { 0 };
-            } else if self.now - reader.waiting_since >= self.get_request_timeout() {
+            } else if self.now - reader.waiting_since
+                >= compute_read_timeout(self.get_request_timeout(), reader.timeout_count)
+            {
+                let is_held = matches!(
+                    (&reader.state, reader.purpose),
+                    (ReadState::AwaitingHead, Purpose::Tail { .. })
+                );
+                let timeout_count = reader.timeout_count.saturating_add(is_held.into());
                 self.handle_request_timeout(reader.endpoint_index);
+                self.readers[index].timeout_count = timeout_count;
                 self.count_error("read", "timeout");
                 self.schedule_read_retry(index, None);
             }
@@ -443,6 +456,11 @@ impl Worker<'_> {
                 .is_some_and(|append| append.is_acknowledged && append.scheduled_time <= self.now),
         }
     }
+}
+
+/// The timeout doubles each time that it expires, as in the client libraries.
+fn compute_read_timeout(first_timeout: u64, timeout_count: u8) -> u64 {
+    (first_timeout << timeout_count.min(16)).min(MAX_READ_TIMEOUT.max(first_timeout))
 }
 
 fn write_query_value(path: &mut Vec<u8>, prefix: &str, value: &[u8]) {
