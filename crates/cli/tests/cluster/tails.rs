@@ -9,8 +9,8 @@ use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
 use tailwater_types::StreamOffset;
 
 use crate::support::{
-    EventReader, RecordedStream, append_to_streams, create_stream_per_group, get_next_offset, send_once,
-    start_cluster, wait_until_leaders_balanced,
+    EventReader, RecordedStream, append_to_streams, create_stream_per_group, fetch_json, get_next_offset,
+    send_once, start_cluster, wait_until_leaders_balanced,
 };
 
 /// Tails every group through node 1 while `stop_node` takes away the leaders on node 0.
@@ -66,7 +66,9 @@ fn serve_remaining_tails_while_stopping_node_ends_others() {
     const RESPONSE_COUNT: usize = 16;
     let mut cluster = start_cluster(ClusterOptions::default().with_setting("http.shutdown_delay", "0s"));
     let mut stream = RecordedStream::create(&cluster, 0, "chat");
-    cluster.wait_until_ready();
+    wait_until("node 0 knows a ready peer", || {
+        fetch_json(&cluster, 0, "/v1/routes")["nodes"][1]["ready"] == true
+    });
     let (sender, has_delivery) = mpsc::channel();
     for _ in 0..RESPONSE_COUNT {
         let (sender, mut lines) = (sender.clone(), open_many_tails(cluster.get_node_url(0)));
