@@ -8,13 +8,14 @@ use std::task::{Context, Poll};
 use tailwater_types::{Bytes, StreamInfo, StreamName, StreamOffset};
 
 use crate::config::Millis;
-use crate::router::Router;
 use crate::{Chunk, RouterHandle, TailItem};
 
 /// A younger tail stays open, because the official TypeScript client stops after three short responses.
 const MIN_TAIL_DURATION: Millis = 1_200;
 /// A tail rotates early once this many percent more nodes are ready than when it was opened.
 const ROTATION_GROWTH_PERCENT: usize = 10;
+/// Until then, the restart that has displaced the tail may continue, or other readers may still be reconnecting.
+const MIN_ROTATION_AGE: Millis = 60_000;
 
 /// A reader's cursor in one incarnation of a stream. It stays open across leader changes, and fails
 /// after 20 s without a leader.
@@ -83,7 +84,8 @@ impl Tail {
     pub fn claim_reconnect(&self, tail_count: usize) -> bool {
         self.handle.inspect_router(|router| {
             router.tails.is_draining()
-                || (self.is_old(router) && router.tails.claim_reconnect(self.slot, tail_count))
+                || (router.requests.now >= self.opened_at + MIN_TAIL_DURATION
+                    && router.tails.claim_reconnect(self.slot, tail_count))
         })
     }
 
@@ -92,14 +94,10 @@ impl Tail {
     pub fn claim_rotation(&self, tail_count: usize) -> bool {
         self.handle.inspect_router(|router| {
             100 * router.hints.get_node_count() > (100 + ROTATION_GROWTH_PERCENT) * self.ready_node_count
-                && self.is_old(router)
+                && router.requests.now >= self.opened_at + MIN_ROTATION_AGE
                 && router.tails.get_reader_leader(self.slot) != router.requests.config.node_id
                 && router.tails.claim_rotation(tail_count)
         })
-    }
-
-    fn is_old(&self, router: &Router) -> bool {
-        router.requests.now >= self.opened_at + MIN_TAIL_DURATION
     }
 
     /// Yields `data`, which the caller has read at `offset`, as the next chunk. The result is `None` unless `data`

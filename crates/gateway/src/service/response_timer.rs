@@ -81,10 +81,12 @@ impl ResponseTimer {
 
     /// Handles an elapsed timer. After a heartbeat, it runs again. `claim_rotation` can bring the rotation forward.
     pub fn take_event(&mut self, client: &Client, claim_rotation: impl FnOnce() -> bool) -> TimerEvent {
+        // Other nodes then probably have such a backlog too.
+        let has_waiting_tails = || client.get_budgets().unverified_tails.get_used_bytes() > 0;
         let now = Instant::now();
         if self.rotation_time.is_some_and(|time| now >= time)
             || self.has_token_ended()
-            || (self.allows_rotation && claim_rotation())
+            || (self.allows_rotation && !has_waiting_tails() && claim_rotation())
         {
             return TimerEvent::End;
         }

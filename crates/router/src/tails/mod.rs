@@ -158,7 +158,7 @@ impl Tails {
 
     pub fn advance_timers(&mut self, requests: &mut Requests) {
         self.attachments.expire_endings(self.now);
-        self.refresh_queue.refill_tokens(self.reconnects.is_ending_all());
+        self.refresh_queue.refill_tokens(self.reconnects.is_ending_all().then(|| self.subscriptions.len()));
         self.retry_delayed_fetches(requests);
         self.run_subscription_timers(requests);
         self.sweep_watches(requests);

@@ -15,7 +15,7 @@ use crate::config::Millis;
 /// Permits for each second. A deadline can require more.
 const MIN_PERMIT_RATE: f64 = 1_000.0;
 /// The same for rotations, which have no deadline.
-const ROTATION_PERMIT_RATE: f64 = 250.0;
+const ROTATION_PERMIT_RATE: f64 = 125.0;
 /// The most unused permits beyond those of one tick, and the most that active readers may overdraw.
 const BURST_PERMIT_COUNT: f64 = 100.0;
 /// A stop begins at the lowest rate, because the other nodes are then taking over its leaderships and subscriptions.

@@ -15,6 +15,8 @@ use crate::config::Millis;
 const TOKENS_PER_TICK: usize = 1000;
 /// A stopping node loses the subscriptions of all its routed readers at once, and the new leaders are busiest then.
 const STOPPING_TOKENS_PER_TICK: usize = 400;
+/// It gets more tokens if it would otherwise need more ticks, because an idle stream has no deliveries until its refresh.
+const STOPPING_TICK_COUNT: usize = 100;
 /// Divided among the groups that have refreshes.
 const TOTAL_CONCURRENCY: usize = 4096;
 /// With fewer such groups, the rest is kept for others, unless the cluster has none.
@@ -50,8 +52,11 @@ pub(super) struct RefreshQueue {
 }
 
 impl RefreshQueue {
-    pub fn refill_tokens(&mut self, is_stopping: bool) {
-        self.used_token_count = if is_stopping { TOKENS_PER_TICK - STOPPING_TOKENS_PER_TICK } else { 0 };
+    /// A stopping node passes its number of subscriptions.
+    pub fn refill_tokens(&mut self, stopping_count: Option<usize>) {
+        let compute_limit = |count: usize| (count / STOPPING_TICK_COUNT).max(STOPPING_TOKENS_PER_TICK);
+        self.used_token_count =
+            TOKENS_PER_TICK.saturating_sub(stopping_count.map_or(TOKENS_PER_TICK, compute_limit));
     }
 
     pub fn has_ready_work(&self) -> bool {
@@ -162,7 +167,7 @@ mod tests {
                 );
             }
             let streams = std::iter::from_fn(|| {
-                queue.refill_tokens(false);
+                queue.refill_tokens(None);
                 queue.start_refresh(3072)
             });
             assert_eq!(streams.filter(|stream| stream.group == GroupId(0)).count(), expected_count);

@@ -89,11 +89,13 @@ fn start_slowly_before_a_distant_deadline() {
 
 #[test]
 fn resubscribe_more_slowly_while_stopping() {
-    let Readers { mut harness, tails: _tails, .. } = Readers::open(Harness::new(), 1_000);
-    harness.router.set_tail_policy(DISTANT_DEADLINE);
-    harness.advance_time(20);
-    harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GROUP });
-    assert_eq!((0..50).flat_map(|_| harness.take_requests()).count(), 400);
+    for (tail_count, expected_count) in [(1_000, 400), (60_000, 600)] {
+        let Readers { mut harness, tails: _tails, .. } = Readers::open(Harness::new(), tail_count);
+        harness.router.set_tail_policy(DISTANT_DEADLINE);
+        harness.advance_time(20);
+        harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GROUP });
+        assert_eq!((0..100).flat_map(|_| harness.take_requests()).count(), expected_count);
+    }
 }
 
 #[test]
@@ -154,7 +156,7 @@ fn set_ready_nodes(harness: &Harness, ready_count: u32) {
 
 #[test]
 fn rotate_tails_slowly_once_a_zone_has_returned() {
-    for (ready_count, expected_counts) in [(32, 300..=400), (47, 0..=0)] {
+    for (ready_count, expected_counts) in [(32, 200..=250), (47, 0..=0)] {
         let harness = Harness::new();
         set_ready_nodes(&harness, ready_count);
         let mut readers = Readers::open(harness, 1_000);
@@ -162,6 +164,10 @@ fn rotate_tails_slowly_once_a_zone_has_returned() {
             readers.run_tick(TailPolicy::Keep);
             readers.tails.extract_if(.., |_, tail| tail.inner.claim_rotation(1)).count()
         };
+        set_ready_nodes(&readers.harness, 48);
+        assert_eq!(send_heartbeats(&mut readers), 0, "a young tail has rotated");
+        set_ready_nodes(&readers.harness, ready_count);
+        readers.harness.advance_time(60_000);
         assert_eq!(send_heartbeats(&mut readers), 0);
         set_ready_nodes(&readers.harness, 48);
         let count: usize = (0..TICKS_PER_SECOND).map(|_| send_heartbeats(&mut readers)).sum();
