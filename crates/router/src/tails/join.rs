@@ -87,6 +87,7 @@ impl Tails {
         individual_start: Option<(ReadStart, RequestContext)>,
     ) {
         let (start, context) = individual_start.unwrap_or((ReadStart::Tail, RequestContext::default()));
+        let context = self.limit_join_context(context);
         let max_bytes = if start == ReadStart::Tail { 0 } else { MAX_CHUNK_BYTES as u32 };
         let read = ReadRequest { name: name.clone(), start, max_bytes, renews_ttl: true, subscribes: true };
         let is_shared = individual_start.is_none();

@@ -9,6 +9,8 @@ use std::cell::Cell;
 use std::mem::discriminant;
 use std::time::Duration;
 
+use tailwater_types::RequestContext;
+
 use super::Tails;
 use crate::config::Millis;
 
@@ -22,6 +24,8 @@ const BURST_PERMIT_COUNT: f64 = 100.0;
 const SLOW_START_TIME: Millis = 3_000;
 /// Bounds the rate at and after a deadline.
 const MIN_REMAINING_TIME: Duration = Duration::from_millis(200);
+/// Outlasts an election.
+const LATE_JOIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// A reader is active for this long after a change of its stream.
 const ACTIVITY_TIMEOUT: Millis = 1_000;
 /// The shortest time between the starts of two passes over all readers.
@@ -75,6 +79,16 @@ impl Tails {
             self.reconnects.policy_time = self.now;
         }
         self.reconnects.policy = policy;
+    }
+
+    /// Limits the wait of a new tail that the node would end at once. Its client expects a hold, and would not time out.
+    pub(super) fn limit_join_context(&self, context: RequestContext) -> RequestContext {
+        match self.reconnects.policy {
+            TailPolicy::EndAll { remaining_time: Duration::ZERO } => {
+                context.limit_remaining_time(LATE_JOIN_TIMEOUT)
+            }
+            _ => context,
+        }
     }
 
     /// Takes the permits of a response with `tail_count` tails, if the policy ends the reader in `slot`.

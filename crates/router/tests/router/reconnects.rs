@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tailwater_router::{TICK_INTERVAL, Tail, TailPolicy};
-use tailwater_types::{Message, NodeId, NodeRoute, RouteMap, StreamOffset, TailEvent};
+use tailwater_types::{Message, NodeId, NodeRoute, ReadStart, RouteMap, StreamOffset, TailEvent};
 
 use crate::harness::*;
 use crate::tails::open_tails;
@@ -142,6 +142,17 @@ fn keep_idle_tails_of_an_ejected_node_and_pace_active_ones() {
     (1..=1_000).for_each(|id| readers.append_byte(id));
     assert!((200..=250).contains(&readers.poll_readers().len()));
     assert!(readers.tails.values().all(|tail| tail.inner.get_offset() == StreamOffset(1)));
+}
+
+#[test]
+fn refuse_new_tail_soon_on_a_cut_off_node() {
+    let mut harness = Harness::new();
+    harness.responsive_nodes.clear();
+    harness.router.set_tail_policy(TailPolicy::EndAll { remaining_time: Duration::ZERO });
+    let mut join = Task::new(harness.router.open_tail(build_name("s"), ReadStart::Tail));
+    assert!(join.poll_output().is_none());
+    harness.advance_time(2_500);
+    assert!(matches!(join.poll_output(), Some(Err(_))));
 }
 
 fn set_ready_nodes(harness: &Harness, ready_count: u32) {
