@@ -189,3 +189,20 @@ async def test_discard_unsent_bytes_of_abandoned_request(monkeypatch: pytest.Mon
         assert len(await reader.read()) < len(body) * 3 // 4
         writer.close()
     await transport.close()
+
+
+async def test_wait_for_held_request_after_a_node_has_ended_the_tail() -> None:
+    request_count = 0
+
+    async def hold_second_request(request: httpx.Request) -> httpx.Response:
+        nonlocal request_count
+        request_count += 1
+        if request_count == 2:
+            await asyncio.sleep(_retry.FIRST_ATTEMPT_TIMEOUT_SECONDS + 0.5)
+        is_closed = "true" if request_count > 1 else "false"
+        body = f'event: control\ndata:{{"streamNextOffset": "1_0", "streamClosed": {is_closed}}}\n\n'
+        return httpx.Response(200, headers={"Content-Type": "text/event-stream"}, text=body)
+
+    async with create_client(hold_second_request) as client, asyncio.timeout(60):
+        chunks = [chunk async for chunk in client.get_stream("chat").read_bytes()]
+    assert (request_count, chunks[-1].close_reason) == (2, "completed")

@@ -23,10 +23,10 @@ export class Attempt extends Abortable {
   }
 
   /** The timer runs only during this call, so a slow consumer does not cause a timeout. */
-  async waitFor<T>(operation: T | Promise<T>): Promise<T> {
-    const timeoutMs = Math.min(this.idleTimeoutMs, MAX_TIMER_DELAY_MS);
+  async waitFor<T>(operation: T | Promise<T>, idleTimeoutMs = this.idleTimeoutMs): Promise<T> {
+    const timeoutMs = Math.min(idleTimeoutMs, MAX_TIMER_DELAY_MS);
     const deadline = performance.now() + timeoutMs;
-    const abortIdle = () => this.abort(new IdleTimeoutError(`no data for ${this.idleTimeoutMs} ms`));
+    const abortIdle = () => this.abort(new IdleTimeoutError(`no data for ${idleTimeoutMs} ms`));
     let timer = setTimeout(() => {
       // A late timer means that this process has stalled, and may not have read the bytes that arrived.
       timer = setTimeout(abortIdle, Math.min(Math.max(1, 4 * (performance.now() - deadline)), timeoutMs));

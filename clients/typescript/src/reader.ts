@@ -54,7 +54,7 @@ export interface Chunk<T> {
 }
 
 /**
- * While many readers resume, a node holds the requests of idle tails for up to 15 s, but answers each at its next
+ * While many readers resume, a node holds the requests of idle tails for a long time, but answers each at its next
  * append. A catch-up read would lose that priority, so a reader that has had events repeats its request this often.
  */
 const MAX_HELD_COUNT = 3;
@@ -120,6 +120,7 @@ class Reader {
         }
         if (!hasProgress) throw new Error("the event stream ended before its first control event");
         this.#resetRetryState();
+        this.#retryState.expectsHold = kind === "sse" || kind === "shared";
       } catch (error) {
         this.#isAtTail = false;
         if (kind === "sse" || kind === "shared")
@@ -208,7 +209,8 @@ class Reader {
       query: { ...query, offset: this.#offset },
       headers: READ_HEADERS,
     };
-    return transport.fetchResponse(endpoint, request, token, attempt);
+    const expectsHold = query.live === "sse" && this.#retryState.expectsHold;
+    return transport.fetchResponse(endpoint, request, token, attempt, expectsHold);
   }
 
   async *#fetchEvents(endpoint: Endpoint, attempt: Attempt): AsyncGenerator<RawChunk> {

@@ -46,6 +46,11 @@ export function parseRetryAfterMs(headers: Headers): number {
 /** Consecutive failures of one operation. */
 export class RetryState {
   timeoutCount = 0;
+  /**
+   * Whether a node has just ended a tail or refused it for overload. The network then works, and while many readers
+   * resume, the next node holds an idle tail's request until it has verified the token, or the stream has an append.
+   */
+  expectsHold = false;
   /** Whether a node may have executed a failed attempt, or may yet execute it. */
   isOutcomeUnknown = false;
   /** Whether a node may execute a copy of a refused attempt, which a browser or a proxy has sent by itself. */
@@ -75,6 +80,7 @@ export class RetryState {
   }
 
   reportSuccess(): void {
+    this.expectsHold = false;
     this.connection.transport.reportState(this, "connected");
   }
 
@@ -104,7 +110,9 @@ export class RetryState {
       // A custom `fetch` can have repeated the request by itself.
       const isUnsent = !transport.options.fetch && isRefusedConnection(error);
       this.isOutcomeUnknown ||= !isUnsent && !isDefiniteRefusal(error);
-      if (error instanceof IdleTimeoutError) this.timeoutCount++;
+      if (error instanceof IdleTimeoutError)
+        [this.timeoutCount, this.expectsHold] = [this.timeoutCount + 1, false];
+      this.expectsHold ||= hasErrorCode(error, "overloaded");
       if (this.#failureCount === 0) this.#startTime = performance.now();
       this.#followsRoute = this.#failureCount === 0 && endpoint.isBusy(error);
       if (!this.#followsRoute) transport.endpoints.advanceFrom(endpoint);

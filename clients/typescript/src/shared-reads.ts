@@ -171,7 +171,8 @@ class SharedRequest {
       attempt.abort(undefined);
     });
     try {
-      const response = await transport.fetchResponse(endpoint, request, this.token, attempt);
+      const expectsHold = tails.every((tail) => tail.retryState.expectsHold);
+      const response = await transport.fetchResponse(endpoint, request, this.token, attempt, expectsHold);
       // A tail whose group has no quorum gets no event until this token has expired too.
       for (const tail of tails) tail.retryState.reportAcceptedToken();
       for await (const events of readEvents(response, attempt, transport.maxIdleTimeoutMs)) {

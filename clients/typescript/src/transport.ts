@@ -123,12 +123,13 @@ export class Transport {
       endpoint.recordFailure(error);
   }
 
-  /** Returns a 2xx response, and throws otherwise. */
+  /** Returns a 2xx response, and throws otherwise. With `expectsHold`, its head gets the longest idle timeout. */
   async fetchResponse(
     endpoint: Endpoint,
     { method, path, query, headers, body }: HttpRequest,
     token: string | undefined,
     attempt: Attempt,
+    expectsHold = false,
   ): Promise<HttpResponse> {
     attempt.throwIfAborted();
     const url = endpoint.buildUrl(path, query);
@@ -149,6 +150,7 @@ export class Transport {
       this.isBusy && !this.options.fetch && canUseNodeHttp()
         ? sendWithNodeHttp(url, options, attempt, this.prefersWorker)
         : sendWithFetch(this.options.fetch ?? fetch, url, options, attempt.signal),
+      Math.max(attempt.idleTimeoutMs, expectsHold ? this.maxIdleTimeoutMs : 0),
     );
     if (REDIRECT_STATUSES.includes(response.status))
       throw new TypeError(`unexpected redirect ${response.status}`);
@@ -164,7 +166,7 @@ export class Transport {
         : { code: response.headers.get("stream-error-code") ?? undefined };
       throw buildResponseError(response.status, response.getAllHeaders(), problem);
     }
-    if (query?.live !== "long-poll") this.#lastResponseTimeMs = performance.now() - startTime;
+    if (query?.live !== "long-poll" && !expectsHold) this.#lastResponseTimeMs = performance.now() - startTime;
     if (method === "HEAD") this.clusterId = response.headers.get("stream-cluster") ?? this.clusterId;
     endpoint.failure = undefined;
     return response;

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { collectText, createRecordingClient, TEST_OPTIONS } from "./support.js";
 
 const buildEvents = (control) =>
@@ -32,4 +33,15 @@ async function listRequestKinds(heldCount) {
 test("a resuming reader repeats a held request before it suspects a proxy", TEST_OPTIONS, async () => {
   assert.deepEqual(await listRequestKinds(3), [true, true, true, true, true]);
   assert.deepEqual(await listRequestKinds(4), [true, true, true, true, true, false]);
+});
+
+test("a reader waits for a held request after a node has ended its tail", TEST_OPTIONS, async () => {
+  const fetch = async () => {
+    if (urls.length === 1) return buildEvents({ upToDate: true });
+    if (urls.length === 2) await setTimeout(3500);
+    return buildEvents({ streamClosed: true });
+  };
+  const { client, urls } = createRecordingClient({ endpoints: ["http://localhost"], fetch });
+  await collectText(client.getStream("chat").readText());
+  assert.equal(urls.length, 2);
 });

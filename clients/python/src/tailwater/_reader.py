@@ -115,7 +115,8 @@ async def read_chunks(
             if has_progress:
                 # A tail that has connected once outlasts any outage.
                 failed_url = state.endpoint_url if failure else None
-                state = RetryState(math.inf if live else state.timeout, endpoint_url=failed_url)
+                timeout = math.inf if live else state.timeout
+                state = RetryState(timeout, endpoint_url=failed_url, expects_hold=failure is None)
             if failure:
                 await asyncio.sleep(connection.plan_retry(failure, state))
     finally:
@@ -129,9 +130,10 @@ async def open_events(
     cluster = connection.cluster
     token = await connection.fetch_token()
     request = Request("GET", f"{build_stream_path(connection.name)}?{urlencode(query)}", {})
+    route, idle_timeout = connection.select_route(state), cluster.policy.idle_timeout
     async with (
         cluster.open_response(
-            connection.select_route(state), token, request, state.attempt_timeout, cluster.policy.idle_timeout
+            route, token, request, state.get_tail_timeout(idle_timeout), idle_timeout
         ) as response,
         aclosing(parse_events(response)) as events,
     ):

@@ -44,6 +44,12 @@ class RetryState:
     """The endpoint of the last attempt."""
     attempt_timeout: float = FIRST_ATTEMPT_TIMEOUT_SECONDS
     """Doubles each time that it expires, so that a slow network or cluster still makes progress."""
+    expects_hold: bool = False
+    """Whether a node has just ended a tail or refused it for overload.
+
+    The network then works, and while many readers resume, the next node holds an idle tail's request until it
+    has verified the token, or the stream has an append.
+    """
     failure_count: int = 0
     retry_after: float = 0
     backoff: float = MIN_BACKOFF_SECONDS
@@ -58,6 +64,11 @@ class RetryState:
         self.timeout, self.start_time = timeout, time.monotonic()
         self.attempt_timeout, self.backoff = FIRST_ATTEMPT_TIMEOUT_SECONDS, MIN_BACKOFF_SECONDS
         self.failure_count, self.retry_after, self.has_refreshed_token = 0, 0, False
+        self.expects_hold = False
+
+    def get_tail_timeout(self, idle_timeout: float) -> float:
+        """Returns the seconds to wait for the head of a live read."""
+        return idle_timeout if self.expects_hold else self.attempt_timeout
 
     def exceeds_timeout(self, delay: float = 0) -> bool:
         return time.monotonic() + delay - self.start_time > self.timeout
@@ -69,11 +80,12 @@ class RetryState:
             self.start_time = time.monotonic()
         self.failure_count += 1
         if isinstance(error.__cause__, TimeoutError):
-            self.attempt_timeout *= 2
+            self.attempt_timeout, self.expects_hold = 2 * self.attempt_timeout, False
         is_overload = False
         if isinstance(error, ResponseError):
             self.retry_after = max(self.retry_after, parse_retry_after(error.headers))
             is_overload = error.code == "overloaded"
+            self.expects_hold |= is_overload
         if self.failure_count % endpoint_count and not is_overload:
             return 0
         delay = self.retry_after * random.uniform(1, 1.5) + self.backoff * random.uniform(0.5, 1)

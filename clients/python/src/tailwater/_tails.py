@@ -146,7 +146,7 @@ class TailSet:
                 connection.select_route(state),
                 token,
                 request,
-                state.attempt_timeout,
+                state.get_tail_timeout(cluster.policy.idle_timeout),
                 cluster.policy.idle_timeout,
             ) as response,
             aclosing(receive_lines(response)) as response_lines,
@@ -161,7 +161,7 @@ class TailSet:
                     await self._handle_event(items, parse_event(line[5:]), state)
         if not has_event:
             raise InvalidResponseError("the event stream ended before its first event")
-        state.endpoint_url = None
+        state.endpoint_url, state.expects_hold = None, True
 
     async def _handle_event(self, items: dict[int, Item], event: Any, state: RetryState) -> None:
         item = items[event["index"]]

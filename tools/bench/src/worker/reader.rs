@@ -56,10 +56,20 @@ pub struct Reader {
     failure_count: u8,
     /// The consecutive timeouts of a tail without a response.
     timeout_count: u8,
+    /// Whether a node has just ended the tail or refused it with a delay. The next node may then hold its request.
+    expects_hold: bool,
     redirect_count: u8,
     first_byte: FirstByte,
     /// Whether it is included in `pending_reader_count`.
     is_pending: bool,
+}
+
+impl Reader {
+    /// The timeout doubles each time that it expires, as in the client libraries.
+    fn compute_timeout(&self, first_timeout: u64) -> u64 {
+        let doubling_count = if self.expects_hold { u8::MAX } else { self.timeout_count };
+        (first_timeout << doubling_count.min(16)).min(MAX_READ_TIMEOUT.max(first_timeout))
+    }
 }
 
 /// What ends the measurement that began at `resume_time`.
@@ -119,6 +129,7 @@ impl Worker<'_> {
             }),
             failure_count: 0,
             timeout_count: 0,
+            expects_hold: false,
             redirect_count: 0,
             first_byte: FirstByte::NotMeasured,
             is_pending: false,
@@ -308,7 +319,7 @@ impl Worker<'_> {
 
     fn begin_response(&mut self, index: usize, head: ResponseHead) {
         let reader = &mut self.readers[index];
-        (reader.waiting_since, reader.timeout_count) = (0, 0);
+        (reader.waiting_since, reader.timeout_count, reader.expects_hold) = (0, 0, false);
         let is_catch_up = matches!(reader.purpose, Purpose::CatchUp { .. });
         if !is_catch_up && std::mem::take(&mut reader.is_pending) {
             self.pending_reader_count -= 1;
@@ -365,6 +376,9 @@ impl Worker<'_> {
         if matches!(head.status, 404 | 410) {
             return Err(format!("status {} for a stream whose creation was acknowledged", head.status));
         }
+        let reader = &mut self.readers[index];
+        reader.expects_hold |=
+            matches!(reader.purpose, Purpose::Tail { .. }) && head.retry_after_ms.is_some();
         self.schedule_read_retry(index, head.retry_after_ms);
         Ok(())
     }
@@ -377,6 +391,7 @@ impl Worker<'_> {
         else {
             // Servers end event streams periodically.
             if !reader.cursor.is_closed {
+                reader.expects_hold = true;
                 self.schedule_read_retry(index, None);
             }
             return Ok(());
@@ -420,16 +435,15 @@ impl Worker<'_> {
             };
             if !is_waiting || reader.waiting_since == 0 {
                 self.readers[index].waiting_since = if is_waiting { self.now } else { 0 };
-            } else if self.now - reader.waiting_since
-                >= compute_read_timeout(self.get_request_timeout(), reader.timeout_count)
-            {
+            } else if self.now - reader.waiting_since >= reader.compute_timeout(self.get_request_timeout()) {
                 let is_held = matches!(
                     (&reader.state, reader.purpose),
                     (ReadState::AwaitingHead, Purpose::Tail { .. })
                 );
                 let timeout_count = reader.timeout_count.saturating_add(is_held.into());
                 self.handle_request_timeout(reader.endpoint_index);
-                self.readers[index].timeout_count = timeout_count;
+                (self.readers[index].timeout_count, self.readers[index].expects_hold) =
+                    (timeout_count, false);
                 self.count_error("read", "timeout");
                 self.schedule_read_retry(index, None);
             }
@@ -456,11 +470,6 @@ impl Worker<'_> {
                 .is_some_and(|append| append.is_acknowledged && append.scheduled_time <= self.now),
         }
     }
-}
-
-/// The timeout doubles each time that it expires, as in the client libraries.
-fn compute_read_timeout(first_timeout: u64, timeout_count: u8) -> u64 {
-    (first_timeout << timeout_count.min(16)).min(MAX_READ_TIMEOUT.max(first_timeout))
 }
 
 fn write_query_value(path: &mut Vec<u8>, prefix: &str, value: &[u8]) {
