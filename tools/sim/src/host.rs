@@ -270,7 +270,7 @@ impl Host {
                 .map(|machine| Machine::format_address(machine.id))
                 .collect(),
             worker_count,
-            shard_count: Some(worker_count),
+            shard_count: Some(draw_range(1..=worker_count)),
             tuning: Tuning {
                 supported_versions: self
                     .cluster

@@ -32,7 +32,7 @@ pub(crate) struct Settings {
     pub node_count: u32,
     pub replica_count: u8,
     pub group_count: u32,
-    /// Each process run draws its worker count from one to this.
+    /// Each process run draws its worker count from one to this, and how many of those workers own groups.
     pub max_worker_count: usize,
     /// The settings of every node, apart from its identity and workers.
     pub node: NodeConfig,
