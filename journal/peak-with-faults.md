@@ -88,7 +88,7 @@ The longest write pause was 6.4 s. The stall left 1.6 GB on each node, which dra
 ## Every stream active
 
 Five minutes of 400,000 appends/s spread evenly over the 20 million streams, without readers, with the three fixes. All were acknowledged, without a violation, at a p50 of 42 ms and a p99 of 181 ms. The goal is 50 ms.
-A node lost 33% to its host. Its workers took 63 µs for each append, against 59 for chat, and checkpoints and background work took 28 µs against 9. There were 36,374 failovers, whose cause was not examined.
+A node lost 33% to its host. Its workers took 63 µs for each append, against 59 for chat, and checkpoints and background work took 28 µs against 9. There were 36,374 failovers, which were [probably ejections](leadership-moves.md#do-the-moves-help).
 
 ## The misses, and what to try next
 

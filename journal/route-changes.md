@@ -30,6 +30,7 @@ answers with changes 2,409 B and 125 B. The whole map grows with the nodes, to a
 The [manual](../docs/http-api.md#routing) leaves out these details.
 
 A successful stream response names the leader, or the answering node if the leader is unready.
+A line of a batch has `stream-route` only if its item was forwarded to a ready leader. Tailwater's clients use the node that a write's result names, until a poll changes the leader of that group.
 `Stream-Preferred-Endpoint` is its `http.advertise`, for tokens that allow `routes`. `Stream-Route` is a key such as
 `n3`, which reveals no address. Give browsers the stream's URL with `?route=KEY`, and let a
 [load balancer](../deploy/haproxy/haproxy.cfg) map it to the node.

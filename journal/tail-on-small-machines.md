@@ -146,7 +146,7 @@ on the leader, about 10 in the client's batch (estimate), and the rest in the ne
 
 1. Run the same on dedicated cores, to separate the design's tail from the hosts'. Try a profile-guided build.
 2. History reads wait for seconds, and about 1% get a 503. The guess is the queue of new tokens, while an ejected node's 42,000 tails reconnect. An ejection could leave idle tails where they are.
-3. A moved group's appends pass through its former leader, which is slow, until the client polls the route map. A batch's result could name the new leader.
+3. A moved group's appends pass through its former leader, which is slow, until the client polls the route map. A batch's result [now names the new leader](leadership-moves.md).
 4. Count stolen time in the weight. The commit delay needs a second or two to show it, and also rises when both followers are slow.
 5. Compress an entry once for both followers, or keep only the templates under pressure.
 6. Not run: 1 million appends/s on 120 machines. [The peak with faults](peak-with-faults.md) ran later.
