@@ -27,7 +27,7 @@ One cluster alone at 150,000 single appends/s went from 33.8 to 28.4 µs with th
 ## Decision
 
 - `scripts/build-optimized.sh` and the Dockerfile use profile-guided optimization. They train at build time, since a committed profile
-  would have 17 MB and go stale. Training uses the benchmark's own generator, so other traffic may gain less. It has no TLS and no tokens.
+  would have 17 MB and go stale. Training uses the benchmark's own generator, so other traffic may gain less. TLS and tokens [were added later](cpu-at-the-peak.md).
 - Fat LTO stays off, because it triples the build time. With the profile, one build took 18 minutes on ten shared cores, beside 6 for thin LTO, and was not measured.
 - One codegen unit and `-Ctarget-cpu=x86-64-v3` gained nothing clear with the profile, at `e618274`. At 170,000 single appends/s, the default took 28.2 and 26.4 µs, one unit 27.9 and 26.7, and
   `x86-64-v3` 27.8 and 26.5. The third run's output was garbled.

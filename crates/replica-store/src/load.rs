@@ -2,7 +2,7 @@
 //!
 //! Every replica writes fragments, but only the uploader's compression of the merged object lasts. A node
 //! near its capacity therefore writes them uncompressed, as long as uploads keep up, and past the page cache.
-//! See `journal/cpu-per-append.md`.
+//! See `journal/cpu-per-append.md` and `journal/cpu-at-the-peak.md`.
 
 use tailwater_segment::UNCOMPRESSED_LEVEL;
 use tailwater_types::UnixMillis;
