@@ -46,6 +46,7 @@ fn release_held_writes_after_a_timeout_a_link_reset_or_too_many_bytes() {
     let mut cluster = start_transfer(TestCluster::create(), |body| matches!(body, RaftBody::Campaign));
     let expected_hint = Some((Some(NodeId(2)), cluster[1].get_status().term));
     let request_id = cluster.send_request(4, 1, build_append(0, 10));
+    assert_eq!(cluster.find_reply(request_id), None);
     let now = cluster.now;
     cluster[1].shard.handle_link_reset(NodeId(4), now);
     cluster.deliver_packets();
@@ -55,7 +56,9 @@ fn release_held_writes_after_a_timeout_a_link_reset_or_too_many_bytes() {
     assert_eq!(request_ids.map(|id| find_hint(cluster.find_reply(id))), [expected_hint; 2]);
 
     let request_id = cluster.send_request(1, 1, build_append(0, 10));
-    cluster.advance_time(Duration::from_millis(400));
+    cluster.advance_time(Duration::from_millis(380));
+    assert_eq!(cluster.find_reply(request_id), None);
+    cluster.advance_time(Duration::from_millis(20));
     assert_eq!(find_hint(cluster.find_reply(request_id)), expected_hint);
 }
 
