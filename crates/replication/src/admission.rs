@@ -70,6 +70,8 @@ pub(crate) struct Admission {
     /// Every router gets the same credit, so they share the shard equally.
     credit: u16,
     load: TickLoad,
+    /// The number of turns since the start, and the sum of their queue delays.
+    turn_totals: (u64, Duration),
     /// The remaining ticks in which [`LOW_RATE_TARGET_QUEUE_DELAY`] applies.
     low_rate_tick_count: u32,
     /// In their order of arrival, which no later write overtakes.
@@ -79,8 +81,15 @@ pub(crate) struct Admission {
 
 impl Default for Admission {
     fn default() -> Self {
-        let (load, low_rate_tick_count, waiting_writes, waiting_bytes) = Default::default();
-        Self { credit: LeaderFeedback::MAX_CREDIT, load, low_rate_tick_count, waiting_writes, waiting_bytes }
+        let (load, turn_totals, low_rate_tick_count, waiting_writes, waiting_bytes) = Default::default();
+        Self {
+            credit: LeaderFeedback::MAX_CREDIT,
+            load,
+            turn_totals,
+            low_rate_tick_count,
+            waiting_writes,
+            waiting_bytes,
+        }
     }
 }
 
@@ -89,12 +98,18 @@ impl Admission {
         LeaderFeedback { credit: self.credit, commit_microseconds: commit_time.as_micros() as u32 }
     }
 
+    pub(crate) fn get_turn_totals(&self) -> (u64, Duration) {
+        self.turn_totals
+    }
+
     pub(crate) fn count_low_rate_write(&mut self, is_low_rate: bool) {
         self.load.low_rate_write_count += usize::from(is_low_rate);
     }
 
     pub(crate) fn handle_tick(&mut self, cycle_length: Duration) {
         let load = std::mem::take(&mut self.load);
+        self.turn_totals.0 += u64::from(load.turn_count);
+        self.turn_totals.1 += load.total_queue_delay;
         let has_low_rate_minority =
             (1..=load.write_count / LOW_RATE_SHARE_DIVISOR).contains(&load.low_rate_write_count);
         self.low_rate_tick_count = if has_low_rate_minority {

@@ -15,6 +15,8 @@ pub(super) struct CommitWindow {
     pub duration: Duration,
     /// Absent if the window has too few commits.
     pub delay: Option<CommitDelay>,
+    /// The mean time for which input has waited for a shard's turn.
+    pub queue_delay: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -23,6 +25,7 @@ pub(super) struct CommitMeter {
     /// The totals at the start of the window.
     commit_count: u64,
     total_delay: Duration,
+    turn_totals: (u64, Duration),
 }
 
 impl CommitMeter {
@@ -42,7 +45,16 @@ impl CommitMeter {
         self.total_delay += total_delay;
         let min_delay = iter_totals().filter_map(|totals| totals.min_delay).min().filter(|_| has_delay);
         let delay = min_delay.map(|min| CommitDelay { mean: total_delay.div_f64(commit_count as f64), min });
-        Some(CommitWindow { duration: std::mem::take(&mut self.duration), delay })
+        let queue_delay = self.measure_queue_delay(shards);
+        Some(CommitWindow { duration: std::mem::take(&mut self.duration), delay, queue_delay })
+    }
+
+    /// Returns the mean since the previous call.
+    fn measure_queue_delay(&mut self, shards: &[ShardHealth]) -> Duration {
+        let count: u64 = shards.iter().map(|shard| shard.turn_totals.0).sum();
+        let delay: Duration = shards.iter().map(|shard| shard.turn_totals.1).sum();
+        let (previous_count, previous_delay) = std::mem::replace(&mut self.turn_totals, (count, delay));
+        delay.saturating_sub(previous_delay).div_f64(count.saturating_sub(previous_count).max(1) as f64)
     }
 }
 
@@ -57,6 +69,24 @@ impl CommitWindow {
     pub fn create(mean_ms: f64, min_ms: u64) -> Self {
         let delay =
             CommitDelay { mean: Duration::from_secs_f64(mean_ms / 1e3), min: Duration::from_millis(min_ms) };
-        Self { duration: WINDOW_RANGE.0, delay: Some(delay) }
+        Self { duration: WINDOW_RANGE.0, delay: Some(delay), queue_delay: Duration::ZERO }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn average_queue_delay_over_the_turns_of_each_window() {
+        let mut meter = CommitMeter::default();
+        for (turn_count, total_ms, expected_ms) in [(10, 20, 2), (15, 60, 8), (15, 60, 0)] {
+            let shard = ShardHealth {
+                turn_totals: (turn_count, Duration::from_millis(total_ms)),
+                ..Default::default()
+            };
+            let window = meter.finish_window(&[shard.clone(), shard], WINDOW_RANGE.1).unwrap();
+            assert_eq!(window.queue_delay, Duration::from_millis(expected_ms));
+        }
     }
 }

@@ -30,13 +30,13 @@ const STARTUP_INTERVAL: Duration = Duration::from_millis(300);
 /// The time for each increase below and above the ceiling of a node that has been slow.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
-/// A commit waits for about this many of its leader's long cycles.
-const CYCLES_PER_COMMIT: u32 = 2;
-/// A node with a shorter cycle has CPU time left. With a zone down, each group that it sheds loads the only other
-/// replica, so comparing such cycles would move all leaderships back and forth.
-const MIN_COMPARED_CYCLE: Duration = Duration::from_millis(10);
-/// The cycle shows a decrease of the weight only after this time. Further ones in between would overload the other zone.
-const CYCLE_SETTLING_TIME: Duration = Duration::from_secs(2);
+/// A commit waits for about this many of its leader's queue delays.
+const QUEUE_DELAYS_PER_COMMIT: u32 = 4;
+/// A node with a shorter queue delay has CPU time left. With a zone down, each group that it sheds loads the only other
+/// replica, so comparing such delays would move all leaderships back and forth.
+const MIN_COMPARED_QUEUE_DELAY: Duration = Duration::from_millis(4);
+/// The queue delay shows a decrease of the weight only after this time. Further ones in between would overload the other zone.
+const SETTLING_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct WeightController {
@@ -96,13 +96,9 @@ fn is_common_among_peers(shards: &[ShardHealth], count_peers: fn(&ShardHealth) -
 ///
 /// Most commits then need both remaining replicas, and take longest when the faster one leads. It would shed its
 /// leaderships to the slower one, and overload it. See `journal/peak-with-faults.md`.
-pub(super) fn exclude_follower_delay(
-    window: CommitWindow,
-    shards: &[ShardHealth],
-    cycle_length: Duration,
-) -> CommitWindow {
+pub(super) fn exclude_follower_delay(window: CommitWindow, shards: &[ShardHealth]) -> CommitWindow {
     let estimate_delay = |delay: CommitDelay| CommitDelay {
-        mean: delay.min + CYCLES_PER_COMMIT * cycle_length.max(MIN_COMPARED_CYCLE),
+        mean: delay.min + QUEUE_DELAYS_PER_COMMIT * window.queue_delay.max(MIN_COMPARED_QUEUE_DELAY),
         ..delay
     };
     CommitWindow {
@@ -150,7 +146,7 @@ impl WeightController {
         self.ratio = window.update_average(self.ratio, ratio, RATIO_TIME_CONSTANT);
         if self.ratio > DECREASE_RATIO {
             self.decrease_weight();
-            self.settling_time = if has_few_followers(shards) { CYCLE_SETTLING_TIME } else { Duration::ZERO };
+            self.settling_time = if has_few_followers(shards) { SETTLING_TIME } else { Duration::ZERO };
         } else if self.ratio < INCREASE_RATIO && self.capacity.weight < LeaderCapacity::MAX_WEIGHT {
             self.increase_weight(window.duration, peer_delays.is_empty(), is_shedding_common(shards));
         }
@@ -239,27 +235,29 @@ mod tests {
 
     #[test]
     fn shed_leaderships_only_for_own_cpu_time_while_a_zone_is_down() {
-        let get_final_weight = |commit_ms, cycle_ms, peer_commit_ms, peer_cycle_ms| {
+        let get_final_weight = |commit_ms, queue_ms, peer_commit_ms, peer_queue_ms| {
             let mut shards = [ShardHealth { peer_count: 6, impaired_peer_count: 3, ..Default::default() }];
-            let build_window = |commit_ms, cycle_ms, shards: &[ShardHealth]| {
+            let build_window = |commit_ms, queue_ms, shards: &[ShardHealth]| {
+                let queue_delay = Duration::from_millis(queue_ms);
                 exclude_follower_delay(
-                    CommitWindow::create(commit_ms, 4),
+                    CommitWindow { queue_delay, ..CommitWindow::create(commit_ms, 4) },
                     shards,
-                    Duration::from_millis(cycle_ms),
                 )
             };
-            let peer_delay = build_window(peer_commit_ms, peer_cycle_ms, &shards).delay.unwrap();
+            let peer_delay = build_window(peer_commit_ms, peer_queue_ms, &shards).delay.unwrap();
             shards[0].peer_commit_delays = (1..4).map(|id| (NodeId(id), peer_delay)).collect();
             let mut controller = WeightController::default();
             for _ in 0..300 {
-                controller.update_weight(build_window(commit_ms, cycle_ms, &shards), &shards, false);
+                controller.update_weight(build_window(commit_ms, queue_ms, &shards), &shards, false);
             }
             controller.capacity.weight
         };
         // An idle leader with overloaded followers, and the reverse.
         assert_eq!(get_final_weight(140.0, 2, 43.0, 20), LeaderCapacity::MAX_WEIGHT);
         assert_eq!(get_final_weight(43.0, 20, 140.0, 2), MIN_WEIGHT);
-        assert_eq!(get_final_weight(20.0, 8, 20.0, 1), LeaderCapacity::MAX_WEIGHT);
+        assert_eq!(get_final_weight(20.0, 5, 20.0, 1), LeaderCapacity::MAX_WEIGHT);
+        // A machine that loses 40% of its time to its host.
+        assert!(get_final_weight(35.0, 8, 12.0, 2) < 4);
     }
 
     #[test]

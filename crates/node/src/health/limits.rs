@@ -46,11 +46,10 @@ impl LoadController {
         shards: &[ShardHealth],
         background: BackgroundLoad,
         is_impaired: bool,
-        cycle_length: Duration,
         elapsed: Duration,
     ) {
         let Some(window) = self.meter.finish_window(shards, elapsed) else { return };
-        self.weight.update_weight(exclude_follower_delay(window, shards, cycle_length), shards, is_impaired);
+        self.weight.update_weight(exclude_follower_delay(window, shards), shards, is_impaired);
         self.pacer.update_rates(window, shards, background);
     }
 }

@@ -158,7 +158,6 @@ impl HealthMonitor {
             &shards,
             self.measure_background_load(&shards),
             impairment.is_some(),
-            self.node.workers.mailboxes.get_cycle_length(),
             elapsed,
         );
         self.apply_background_rates(&health.load);

@@ -15,6 +15,8 @@ pub struct ShardHealth {
     pub slowness_votes: Vec<(NodeId, Slowness)>,
     /// The shard's own commits.
     pub commits: CommitTotals,
+    /// The number of its turns since the start, and the sum of their queue delays.
+    pub turn_totals: (u64, Duration),
     /// What each live and busy peer reports about its commits.
     pub peer_commit_delays: Vec<(NodeId, CommitDelay)>,
     /// The live peers that accept only a part of their groups.
@@ -70,6 +72,7 @@ impl Shard {
         let mut health = ShardHealth {
             slowness_votes: context.health.list_slowness_votes(),
             commits: context.proposals.get_totals(),
+            turn_totals: context.admission.get_turn_totals(),
             peer_commit_delays: context.health.list_commit_delays(),
             shedding_peer_count: context.health.count_shedding_peers(),
             catch_up_bytes: context.catch_up_budget.get_used_bytes(),
