@@ -121,6 +121,7 @@ token, so a token function receives the longest common prefix of their names.
 | Network error, 408, 429, or 5xx except 501, 505 and `storage_corrupt` | Retries at the next endpoint. After all have failed, or after `overloaded`, waits 1-1.5 times `Retry-After-Ms` or `Retry-After`, plus a backoff of up to 1 s |
 | No answer for 2 s, plus 8 s for each MiB sent | The same. The limit then doubles, up to `idle_timeout` |
 | A reader receives no heartbeat for 5 s | The same |
+| No answer to a live read, after a node has ended its last response or refused it for overload | The limit is `idle_timeout` at once, because the node may [hold the request](paced-reconnections.md#a-failure-at-full-size) |
 | Failures for `retry_timeout`, plus 8 s for each MiB of an append | `RetryTimeoutError`. A live reader that has connected once retries without limit |
 | 401 | If `token` is a function, calls it for a new token. A second 401 in a row is an error |
 | The `token` function raises | Retries as after a network error, unless it raised a `TailwaterError` |

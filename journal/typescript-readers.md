@@ -73,6 +73,8 @@ With `live: false`, a reader sends plain `GET` requests, whose answers are compr
 
 - **Give a page one token for all its streams.** A `token` function must return the same string for them, so cache it until it is about to expire.
   Readers with different tokens need a connection each, and a browser opens only six to a host over HTTP/1.1.
+- After a node has ended a response or refused it for overload, the next one's head gets the longest idle timeout, because a node may
+  [hold the request](paced-reconnections.md#a-failure-at-full-size). A reader that has had events repeats a request three times before it suspects a proxy.
 - A shared response is replaced when a reader starts or is aborted, which delays the others by one round trip. A reader that is 4 MiB behind
   leaves it until its consumer has caught up.
 - The tabs of an origin keep four shared responses open. The tab that has the focus takes the place of another when it connects or polls. Further requests poll each second.

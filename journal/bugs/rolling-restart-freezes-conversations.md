@@ -1,23 +1,20 @@
-# A rolling restart at the peak freezes conversations for up to a minute
-
-**Status: open.** No fix has been tried.
+# A rolling restart at the peak froze conversations for up to a minute
 
 **Found by** a developer (a model), in [one run of 61ca79ea on 48 machines](../time-profile.md#restarts-and-an-overload-in-the-same-run).
 
-**Trigger.** 400,000 appends/s and 2 million tails, each with its own token. The three zones get SIGTERM in turn, each once the previous one is ready.
+**How it showed.** The three zones got SIGTERM in turn, at 400,000 appends/s and 2 million tails with a token each. Deliveries had a p99 of 17 s, and the slowest took 59 s.
+Readers got 5.0 million 503s. No write failed, and no byte was wrong.
 
-**Expected.** A reader of an active stream resumes through another node within seconds.
+**Cause.** A stopping node ended all its tails at once, and their tokens queued at the other nodes regardless of their streams' activity. A
+[traced reader](../paced-reconnections.md#one-frozen-reader) was refused eight times in 31 s. An ejected node also ended its idle tails, the Rust client left an unready node with all its live
+reads, and after a leader change, active streams resubscribed behind idle ones that were only new.
 
-**Observed.** Deliveries had a p99 of 17 s, and the slowest took 59 s. Readers got 5.0 million 503s, and at worst 0.95 of 2.03 million tails were connected.
-No write failed, and no byte was wrong. Latency was normal 22 s after the last node was ready. An [earlier run](../peak-with-faults.md) had 503s for up to 30 s.
+**Fix.** A node [paces its endings](../paced-reconnections.md), active readers first (cafa1c61, 56d11f79), and the other nodes [verify active readers first](../reader-admission.md) (c9d9dd64).
+Clients stay on a node that answers (caa0ac56), and wait for a held request (7d0eb3b2). Active streams resubscribe first (a2bb81d0).
+On one machine with the peak's load for each node, the p99 fell from 14-17 s to 39-76 ms. A [run at full size](../paced-reconnections.md#a-failure-at-full-size) before 7d0eb3b2 failed,
+and a later one on nine machines had a p99 of 317 ms and a slowest delivery of 4.0 s.
 
-**Cause** (by reading; no reader was traced). A stopping node ends all its tails at once (`crates/router/src/tails/fan_out.rs`). Their tokens then queue for
-verification regardless of their streams' activity (`crates/gateway/src/service/token_queue.rs`), so the reader of an active stream waits behind idle ones.
-Each refusal costs up to 20 s plus jitter, and gives no priority afterwards. That repeated refusals explain the 59 s is a guess.
+**Cost.** A node with many tails takes up to 8 s longer to stop.
 
-**Proposed fix.** Pace at the source, which knows each stream's `activity_time`: end active tails first, idle ones at a bounded rate, and any tail at its next append.
-That lengthens a shutdown, and does not help after a crash.
-
-**Elsewhere.** The loss of a zone, the ejection of a slow node, and [TLS handshakes](tls-reconnections-collapse.md), which are also served in arrival order.
-
-**Test.** None fits on one machine. `scripts/benchmark/peak.sh` with a rolling restart by zones shows it.
+**Tests.** `serve_remaining_tails_while_stopping_node_ends_others` in `crates/cli/tests/cluster`, the modules `reconnects` in the tests of `crates/router` and `crates/gateway`, and
+`resubscribe_active_stream_before_new_idle_ones_and_beside_their_unfinished_refreshes`. `scripts/benchmark/peak-faults.sh` restarts whole zones again (92ec5c41).
