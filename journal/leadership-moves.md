@@ -47,12 +47,13 @@ The changes within the nodes were not measured apart. An older node ignores a `L
 
 ## A zone's stop
 
-Both faults were in the weights, and neither in the handover.
+All three faults were in the weights, and none in the handover.
 
 | Fault | Effect | Fix |
 |---|---|---|
 | A restarted node began with the lowest weight, and a stopping one gave each group to the highest | The next zone's stop left the third zone with 185 of each 192 groups, and with 128 until that stop had ended | A node starts with its full weight, and successors are drawn in proportion to their weights (`786c7420`) |
 | [With a zone out, the weights oscillated](bugs/weights-oscillate-without-a-zone.md) | The two other zones led about 180 of 192 groups in turns | Only long cycles above 10 ms count (`b2d51328`), and a step settles for 2 s (`60f5ab20`) |
+| The long cycle does not show stolen time | On one real cell, a node that lost 0.6-1.0 of its two cores kept 94 groups for 12 s. It then stalled, and their writes paused for 3.0 s | The shards' queue delay replaces the cycle, above 4 ms (`9e63a60c`). That node's was 6-15 ms, and its peers' 1-5 ms |
 
 Each zone shares one core, with 1.5 ms for each hop, TLS, a token for each reader and 60,000 idle tails. A zone stops once the previous one is ready.
 
@@ -61,14 +62,17 @@ Each zone shares one core, with 1.5 ms for each hop, TLS, a token for each reade
 | 6 and 45,000; one run | Before the first fix | 729 | 709 | 423 | |
 | | After it | 101 | 151 | 223 | |
 | 9 and 40,000; three alternating runs of `4f1a1e0f` | With the earlier weights and successors | 2,458, 2,753, 3,998 | 4,047, 4,227, 6,619 | 4,270, 4,649, 5,072 | 2,176, 2,003, 1,710 |
-| | With both fixes | 170, 643, 967 | 369, 1,360, 1,835 | 635, 1,565, 2,236 | 255, 398, 385 |
+| | With the first two fixes | 170, 643, 967 | 369, 1,360, 1,835 | 635, 1,565, 2,236 | 255, 398, 385 |
 
 The last two runs still refused 8,000 and 13,000 appends, against 62,000-107,000 before. The machine's load average was above 110 during all six.
+
+The third fix was chosen from that real run's metrics, and its gain is not measured. Two emulated runs of a debug build at 22,000 and 28,000 appends/s only show that it does not oscillate: a delivery p99 of 91 and 92 ms, and pauses of 0.5 and 0.3 s.
 
 **What failed.** With six nodes and a zone down, a node has two busy peers, and needs three to change its weight. Lowering that limit made all weights collapse, which is how the second fault was found.
 
 **On 48 real machines the restart still failed,** with the first fix. The hosts took 0.35-0.5 of each node's two cores, and the remaining zones had 0.1 cores idle from the first stop on. The leaderships followed the machines' speed, and
 writes waited 100-350 ms for credit. The requests of readers that could not reconnect then kept the cluster saturated.
+One real cell later passed at `7d0eb3b2`, with a delivery p99 of 317 ms and a slowest one of 4.0 s, which showed the third fault.
 
 ## A zone's power loss
 

@@ -7,6 +7,7 @@
 **Cause.** [Leader weights](../leader-weights.md) follow the commit delay. With two replicas left, every commit needs the slower one, and takes longest when that is the follower: 104-236 ms, against 26-110 ms when it led.
 
 **Fix** (4d593957). While a third of its peers are out of service, a node reports and compares its shortest commit plus twice its long cycle. Only its own lack of CPU time then lowers its weight.
+The [queue delay](weights-oscillate-without-a-zone.md) has since replaced the cycle.
 
 **Cost.** In that state, a moderately slow disk or link sheds no group. Most commits need that node anyway.
 
