@@ -292,6 +292,7 @@ impl Transition<'_> {
             stream_id: stream.stream_id,
             group_epoch: self.header.epoch,
             min_archive_run_id: self.header.archive.as_ref().map_or(0, |archive| archive.min_lookup_run_id),
+            is_restored: self.header.restore.used_epoch_count.is_some(),
             producer: tuple.clone(),
             acknowledgement,
             fencing_epoch,

@@ -256,6 +256,8 @@ pub struct ReceiptQuery {
     pub group_epoch: u32,
     /// A checkpoint before this run's commit can lack a receipt that an eviction has dropped from memory.
     pub min_archive_run_id: crate::archive::ArchiveRunId,
+    /// Whether the group was restored. A checkpoint before the end of that restore can lack a restored receipt.
+    pub is_restored: bool,
     /// The retried producer tuple.
     pub producer: ProducerTuple,
     /// The answer, except for `end.offset`.

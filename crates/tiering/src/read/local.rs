@@ -148,18 +148,18 @@ impl<'a> LocalReader<'a> {
         Ok(parts)
     }
 
-    /// Fails if the stream or the replica may have been removed since `query` was planned.
+    /// Fails if the view is too old for `query`, or if the stream or the replica may have been removed since its planning.
     pub fn has_receipt(&self, query: &ReceiptQuery) -> Result<bool, StoredReadError> {
-        if self.view.get_header().map_or(0, |header| header.get_archive_version().run_id)
-            < query.min_archive_run_id
-        {
+        let header = self.view.get_header();
+        let archive_run_id = header.map_or(0, |header| header.get_archive_version().run_id);
+        let is_restored = header.is_some_and(|header| header.restore.used_epoch_count.is_some());
+        if archive_run_id < query.min_archive_run_id || (query.is_restored && !is_restored) {
             return Err(StoredReadError::Replan);
         }
         if self.check_result(has_stream(self.get_stream_rows(), &query.name, query.stream_id))? {
             return Ok(self.check_result(locate_receipt(self.get_stream_rows(), query))?.is_some());
         }
-        let precedes_stream =
-            self.view.get_header().is_some_and(|header| header.last_stream_id < query.stream_id);
+        let precedes_stream = header.is_some_and(|header| header.last_stream_id < query.stream_id);
         if precedes_stream { Ok(false) } else { Err(StoredReadError::Replan) }
     }
 

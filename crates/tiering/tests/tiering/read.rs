@@ -7,12 +7,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
-use tailwater_streams::{Command, WriteResult};
+use tailwater_streams::{Command, Lifecycle, RestoredRun, StreamDescriptor, WriteResult, find_object};
 use tailwater_tiering::{ImmediateReader, StoredReadError, StoredReader, TieringConfig};
 use tailwater_types::limits::REQUEST_TIMEOUT;
 use tailwater_types::{
-    Append, BlockingExecutor, ClusterVersion, Operation, Outcome, Priority, ProducerFence, ProducerTuple,
-    RequestContext, StreamError, StreamOffset,
+    Append, BlockingExecutor, ClusterVersion, Expiry, ObjectDescriptor, ObjectKey, Operation, Outcome,
+    Priority, ProducerFence, ProducerTuple, ReceiptSummary, RequestContext, RunSummary, SegmentId,
+    StreamError, StreamId, StreamName, StreamOffset, UnixMillis,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -520,6 +521,50 @@ async fn scan_bucket_only_for_epoch_without_index_in_stream_from_before_upgrade(
             assert_eq!(send_fenced_retry(&node, 0, sequence).await, Ok(None));
         }
         assert_eq!(node.get_metrics().receipt_searches.get_value(), if is_stream_new { 0 } else { 2 });
+    }
+}
+
+/// Returns the entry that restores the only append of `epoch`.
+fn build_restore_run(segment_id: SegmentId, epoch: u64) -> Command {
+    let descriptor = StreamDescriptor {
+        content_type: "text/plain".into(),
+        expiry: Expiry::Retention,
+        lifecycle: Lifecycle { last_append_time: UnixMillis(1_800_000_000_000), ..Lifecycle::default() },
+        is_deleted: false,
+        attributes: None,
+        writer_timeout_seconds: None,
+    };
+    let end_offset = StreamOffset(epoch + 1);
+    let run = RunSummary {
+        stream_id: StreamId(100),
+        name: StreamName::parse("chat").unwrap(),
+        range: StreamOffset(epoch)..end_offset,
+        receipts: vec![ReceiptSummary { producer_id: "writer".into(), epoch, sequences: 0..1, end_offset }],
+        descriptor: descriptor.encode(),
+    };
+    Command::RestoreRun(Box::new(RestoredRun { segment_id, run_index: 0, run }))
+}
+
+#[tokio::test(start_paused = true)]
+async fn report_no_fenced_retry_as_unstored_before_checkpoint_of_restore() {
+    for checkpointed_object_count in [0, 1] {
+        let mut node = TestNode::start(1, build_config());
+        node.drain_to_store().await;
+        let first_segment = node.shard.get_status(GROUP).open_segment;
+        let first_object = find_object(&node.shard.open_view(), SegmentId(0)).unwrap().unwrap();
+        for epoch in 0..3 {
+            if epoch == checkpointed_object_count {
+                node.shard.write_checkpoint();
+            }
+            let segment = SegmentId(first_segment.0 + epoch);
+            let key = ObjectKey { attempt: first_object.key.attempt + 1 + epoch, ..first_object.key };
+            let object =
+                ObjectDescriptor { key, first_segment: segment, last_segment: segment, ..first_object };
+            assert!(node.shard.apply_command(GROUP, build_restore_run(segment, epoch)));
+            assert!(node.shard.apply_command(GROUP, Command::RestoreObject { object, run_count: 1 }));
+        }
+        node.shard.apply_command(GROUP, Command::FinishRestore { used_epoch_count: 1 });
+        assert_eq!(send_fenced_retry(&node, 1, 0).await, Err(StoredReadError::Replan));
     }
 }
 
