@@ -182,7 +182,12 @@ impl Arbitration<'_> {
                 (Ok(()), Some(remaining_time)) => {
                     remaining_time.saturating_sub(QUERY_TIMEOUT).max(LEADERSHIP_POLL_INTERVAL)
                 }
-                (Ok(()), None) => Arbiter::CHECK_INTERVAL,
+                // A trim waits for a heartbeat, so the checks must keep up with the uploads.
+                (Ok(()), None) => self
+                    .service
+                    .node
+                    .get_flush_interval()
+                    .clamp(LEADERSHIP_POLL_INTERVAL, Arbiter::CHECK_INTERVAL),
             })
             .await;
         }
