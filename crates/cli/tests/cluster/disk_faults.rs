@@ -120,9 +120,12 @@ fn stop_and_keep_corrupt_rows_of_only_replica() {
     cluster.kill_node(0);
     let paths = list_files(&cluster.get_data_directory(0).join("rows/tables"));
     paths.iter().for_each(|path| flip_bits(path));
+    let corrupt_contents: Vec<_> = paths.iter().map(|path| fs::read(path).ok()).collect();
     run_tailwater(&["server", "--config", &get_config_path(&cluster, 0)], &[])
         .assert_failure(&["no other node has a copy", "corrupt data"]);
-    paths.iter().filter(|path| path.exists()).for_each(|path| flip_bits(path));
+    // The node may have repaired a table of one page from its parity.
+    let is_corrupt = |(path, content): &(&PathBuf, _)| fs::read(path).ok() == *content;
+    paths.iter().zip(corrupt_contents).filter(is_corrupt).for_each(|(path, _)| flip_bits(path));
     cluster.restart_node(0);
     assert_streams_read_back(&streams, &[0]);
 }
