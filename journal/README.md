@@ -105,14 +105,20 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Throughput in an overload](overload-throughput.md) | Retries, session tags and held refusals beyond the capacity |
 | [Node health](health.md) | Detecting and ejecting a slow node |
 | [Leader weights](leader-weights.md) | Fewer leaderships for a moderately slow node |
+| [Leadership moves](leadership-moves.md) | The cost of one move, of a zone's stop and of its power loss, and whether moves help |
 | [Pacing catch-up](catch-up-pacing.md) | A returning node that does not saturate its peers |
 | [Peer compression](peer-compression.md) | Compressing links between zones, and when it pauses |
 | [Small machines](small-machines.md) | Long cycles under CPU pressure, and the runs on 96 machines with ordinary names |
 | [The tail on small machines](tail-on-small-machines.md) | Failover, compression and leader weights on 48 and 96 machines |
+| [The waits of the peak](peer-turns.md) | Where an append waits on two-core machines, and why peers take turns |
+| [Split roles of workers](worker-roles.md) | One worker for groups and peers, and one for clients |
+| [CPU time at the peak](cpu-at-the-peak.md) | The fixed cost of a cycle, uncompressed checkpoints, and what the build gains |
 | [Forwarding grid](forwarding-grid.md) | Bounding the peer sockets of large clusters |
 | [Route changes](route-changes.md) | Sending the route map as changes |
 | [Stored read cost](stored-read-cost.md) | The CPU time of hot and cold reads, and prefetching for cold scans |
 | [Mass resume](mass-resume.md) | The token queue, TLS tickets, and the shares of tails and gzip |
+| [Pacing reconnections](paced-reconnections.md) | How a stopping or slow node ends its tails, and a failure at full size |
+| [Admitting reconnecting readers](reader-admission.md) | Verifying the tokens of active readers first, and what an unverified request may cause |
 | [Cluster settings](cluster-settings.md) | Why overrides live in the cluster map |
 | [Cluster top](cluster-top.md) | Finding the busiest streams by sampling on request |
 | [Forks](forks.md) | Forks across groups, listing and writer timeouts |

@@ -1102,3 +1102,69 @@ Six independent testers (models), who wrote none of these changes, judged them f
 | b9d0febe | `replicate_groups_of_corrupt_sole_survivor` | New, and expected to fail | It records an open bug. Its control must pass, because the expected message names the corrupt case |
 | 96cf9f6c | The simulator's `is_survivor_on_old_disk` | The excuse for lost appends also applies if another node survives, whose log has the outdated node as the sole voter | Weaker, but narrow: the group must still lack a quorum, and that voter must have had another disk. Only a sole voter's lost disk held those appends, so the old form was wrong. The failing seed was not rerun for this verdict |
 | 96cf9f6c | The simulator's `forced-recovery` | The contested feed is deleted before the replicas are compared | Slightly weaker, as 9d6ef853. The comparison is unchanged. No check now shows that a blocked feed's retries add log entries without end |
+
+## After d1f6065f
+
+Each of the first two tables is from an independent tester (a model), who wrote none of these changes and judged them from their diffs. A verdict describes the commit that it names. Tests that were only added are omitted.
+
+### Losses and wrong answers
+
+| Commit | Test or document | Change | Verdict |
+|---|---|---|---|
+| f3554ef6 | `test_settle_append_whose_task_group_is_cancelled` | The expected failure is replaced by `test_read_waits_for_values_of_nested_task` | Stricter: depths 1 and 8, from two threads. It raises the 1 s before a barrier to 60 s, so it does not cover that barrier; the older tests do |
+| f3554ef6 | `read_during_delay` | It takes the read as an argument | As strict. The delay and assertions are unchanged |
+| f3554ef6 | `open_producers` in `retries.rs` | Its stream has its own name | As strict. The registry of producers is shared by the process, so another test's read could split the batch |
+| f3554ef6, 413d2251 | `docs/producers.md` | A cancelled task need not be awaited, with three exceptions. A blocking read in a coroutine sends the barrier at once | Stronger for cancelled tasks. **Weaker for running producers, which the page does not say:** that read also fails them if an unrelated task is being cancelled, against guarantee 4 |
+| ea0a100f | `conversation.js`, the faults | Reloads and other faults also occur before the route's answer, which can be delayed | Stricter. It restores the reloads that were skipped. The seeds and their number are unchanged |
+| ea0a100f | `conversation.js`, the route | It uses `claimResponse`, and counts a request only if that wins the claim | **Weaker.** A reload needs this, but it also hides a repeated `POST` after a remount, `stop` or resumption, which routes without `claimResponse` would run twice. With that check restored for conversations without a reload, 0 of 200 differed, so it can return |
+| ea0a100f | `conversation.js`, the saved messages | They are also saved at the end of each turn | As strict, and needed for a reload before the next request arrives. No turn ends without its answer, and approvals are given automatically, so a page that stops at the previous response goes unnoticed |
+| ea0a100f | `simulation.js`, `simulated-conversations.js` | A stall with no timer continues; the digest is computed synchronously; the memory stream gains `tryAppendOnce` | As strict. These belong to the virtual time, and no comparison has changed |
+| ea0a100f | `claims.test.js`, older nodes | The lost answer is selected by `Producer-Id`, and three losses are required | Stricter. The claim no longer has a request ID, so the old form would have lost nothing |
+| ea0a100f | `claims.test.js`, cleared attributes | The attributes are cleared before the first chunk | Stricter: that was the case that failed |
+| ea0a100f | `claims.test.js`, the `todo` for a reload | It moves to `reloads.test.js`, and its route answers `?finished=true` | Weaker for a route that ignores that parameter, which now has no expected failure. The manual names that limit, and the journal argues that no client can remove it |
+| ea0a100f | `docs/ai-sdk.md` | The limit on reloads is narrowed to two cases | Stronger, but not kept: the page also stops its lookups at an earlier step, or at a cancelled answer |
+| 89e7667f | `create_with_responses` | A helper is extracted | As strict |
+| 89e7667f | `docs/conversations.md` | A plain update fails with an unknown outcome instead of repeating a forgotten patch | Stronger for the data. A contended update can now fail although it had not applied, which the journal records |
+| b9d0febe | The simulator's "object key reuse" | A create-only PUT below `kept-logs/` may be repeated | As strict. It cannot replace an object, like the three other conditional records |
+| b9d0febe | The bucket's census | `kept-logs/` is permanent | As strict. It holds only log positions |
+| b9d0febe, 36bd3457, 03be21a4 | `golden/layouts.txt` | `KeptLog` is added, and gains two fields | As strict. No release has the earlier layouts, and a unit test compares the encoding of version 1 |
+| b9d0febe | `docs/recovery.md` | A second recovery drops uncertain entries that conflict with the first, unless release 0.3 ran that | Stronger. The exception has an expected failure |
+| 36bd3457 | `cut_append_in_second_recovery_that_conflicts_with_first` | A parameter, and a second test that is expected to fail | As strict. The equality remains beside the new bound |
+| 36bd3457 | `cut_overwritten_append_on_snapshots_from_before_earlier_recovery` | A parameter for a recovery from copies | As strict. The old case has the same survivor and assertion |
+| 408f10ad | `return_offset_of_retry_whose_epoch_ended_under_release_0_1` | The expected failure moves from the state machine to the tiering tests | Stricter: it compares each offset, in each tier, at two versions |
+| 408f10ad | `return_original_offset_with_the_refusal_of_a_fenced_retry` | Helpers are extracted, and the version that its writes already select is activated | As strict |
+| 408f10ad | `read_receipt` of the test replica | An unindexed epoch searches all of the stream's runs | As strict. A wrong segment still panics. The real scan is covered only by the tiering and lifecycle tests |
+| 408f10ad | `golden/log.txt`, `compute_equal_checksums_on_every_replica` | Cluster version 8 is added | Stricter. No earlier line has changed |
+| 408f10ad | `docs/guarantees.md`, `docs/http-api.md` | The exception for release 0.1 and restores is removed. A retry gets 503 while its record "may be" only in an unreachable bucket | Stronger for offsets, but not kept in the first moments after a restore. Slightly weaker for availability: a fenced append that was never stored can get 503 |
+| d344e9d3 | `Packet::sent_at` | It is public | As strict. The journal also reassigns one seed to this cause |
+| e6f80461 | `resume_memory_snapshot` | Its setup is extracted | As strict. The expected failure for the deletion remains |
+| e6f80461 | `docs/backups.md` | The original repeats a deleted upload "unless it was short of space or had no coordinator" | Stronger, but overstated. It omits a node that is cut off from the store, the wait's limit of two minutes, a late DELETE, and merged objects whose segments are no longer local |
+| 64f94158 | None | One test is added | No existing test or promise has changed |
+| f6aadb73 | The exception for an outdated sole voter | It needs a move, and covers only bytes that were first seen after it | Stricter. A move implied the old condition. Every observed stream has bytes, so the new check is never vacuous |
+| f6aadb73 | "current disk counts" | It skips a removed node | The old form was wrong, because a removal outdates the node's directories on purpose. As strict for all other nodes |
+
+### Speed, restarts and the load generator
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 754e0829 | `share_long_cycles_under_pressure_at_any_level`, and the test of the cycle barrier | Replaced by two tests of intervals; deleted | As strict. The shared end of a cycle and the barrier are gone, and the new intervals are compared exactly |
+| 754e0829 | `merge_the_messages_of_all_workers_while_the_node_is_busy` | Sleeps for a turn's longest interval | As strict. It still waits until a write is due, and expects the same writes |
+| 0e34e6e4 | The simulator's memory invariant | A router's limit is the larger of two budgets | As strict while the simulator makes both equal, as it does. Otherwise a router without clients would get the wrong limit |
+| 04b3fc40 | The simulator's nodes | Each process run draws its number of shards | Broader. But the added draw can change the history of a fixed seed, and it was not checked that regression seeds still reach their bugs |
+| c9d9dd64 | `refuse_before_clients_time_out_and_bound_their_retries` | Moved, with equal assertions, and now covers only reads that are not live | **Narrower, by design.** Tails lose the answer within 2 s and the retry slot after a timeout. They wait for up to 15 s, which the API's page states |
+| f640d60e | `tls_reconnections_collapse.py` | Deleted; two unit tests replace it | **Weaker.** No test runs the fix on a real process. The first attempt at this fix passed its unit test and had no effect, and neither test covers `accept_tls_client`, or the skipping of clients that have left. Keep the script as a slow test that must pass |
+| cafa1c61 | Two tests in `flow_control.rs` | `EndGradually` and `EndNow` become `EndActive` and `EndAll` | As strict; the assertions are unchanged |
+| cafa1c61 | The generator | Idle tails leave only a silent node, no longer an unready one | **A milder workload.** The Rust client changed likewise in caa0ac56. A balancer or client that moves all tails at once is no longer measured, and older figures are not comparable |
+| 4d2f5a75, 7d0eb3b2 | The generator | A tail's timeout of 5 s doubles up to 30 s, and starts at 30 s after a clean end or a refusal | **A milder workload,** changed after the old one caused four times the peak's requests. It follows the clients of 7d0eb3b2, but not those of 0.3, which restart with a short timeout. Report the old form's result too |
+| fe7e3d23 | The generator | Follows `stream-route` in results | Milder, and like the three clients. Clients of 0.3 do not get this gain |
+| 92ec5c41 | `peak-faults.sh` | Restarts whole zones without a pause, instead of quarters | Stricter, and the documented procedure. Older figures are not comparable |
+| 7d9ddb06 | `peak.sh` | Waits for every thread of a stopped node | As strict. The old wait could start a node on a locked directory |
+| 9112343c | The two tests of read retries in `retry_schedule.rs` | The limit for 30,000 readers rises from 20,000 to 110,000 refusals, and that of the delay falls from 300 to 30 s | **Weaker for refusals (5.5 times), stricter for the delay.** The old limit was not wrong; this is the fix's cost |
+| 786c7420 | `take_leaderships_gradually_after_start` | A start gives the full weight, and the old sequence is required after a later impairment | As strict for the intended behavior. A slow node that has just started no longer begins with a low weight |
+| 4f1a1e0f | A test in `leader_weight.rs` | 300 windows instead of 200, after it had failed | **A looser time limit,** 30 s for 20 s. It matches the slower steps of 60f5ab20, which take 24 s. The old limit was not wrong |
+| 9f16857d | `serve_remaining_tails_while_stopping_node_ends_others` | Waits until the node knows a ready peer | As strict. That is the documented condition of a paced stop |
+| b9c677ff | `rotate_tails_slowly_once_a_zone_has_returned` | Expects the halved rate, and no rotation in the first minute | As strict; the manual has both values |
+| f6cce84b | Tests of checkpoints | A new field | As strict |
+
+**Documents.** A stop may take `http.shutdown_delay` plus 16 s instead of 10 s (cafa1c61). A tail may wait 15 s for its first answer instead of about 2 s (c9d9dd64).
+The example's disk grows from 22 to 28 GB (f6cce84b). No guarantee about data has changed.
