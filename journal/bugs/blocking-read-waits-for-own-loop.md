@@ -14,10 +14,8 @@
 | A context variable names the caller's loop | The task that binds a new producer outlives the call that has started it |
 | Each blocking call records its caller's loop and its client | Chosen |
 
-**Fix.** A read of that client treats the loop as stopped, and sends the barrier. A blocked loop cannot deliver a cancellation either. So if any of its tasks has a pending one, the read counts
-the unacknowledged values of the loop's producers on its stream as cancelled.
-
-**Cost.** Such a producer fails with `producer_cancelled`, also if the cancelled task was an unrelated one.
+**Fix.** A read of that client treats the loop as stopped, and sends the barrier. A blocked loop cannot deliver a cancellation either. So if any of its tasks has a pending one, the read excludes
+the unacknowledged values of the loop's producers on its stream. At first that [also failed unrelated producers](unrelated-cancellation-fails-producer.md), which now retry.
 
 **What remains.** A coroutine that waits for another thread's read, as with `Future.result()`, blocks its loop without the client's knowledge. Beside a cancelled call in a `with` block,
 that read still waits for its retry timeout. Beside any other producer of that loop and stream, it waits 1 s.

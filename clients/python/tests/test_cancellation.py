@@ -323,3 +323,61 @@ async def test_blocking_read_in_coroutine(
             finally:
                 transport.release.set()
     assert (text, await read_text(other_stream)) == ("", "value" if cancellation == "absent" else "")
+
+
+async def submit_in_task_groups(producer: AsyncProducer[str | bytes], depth: int) -> None:
+    """The innermost task submits one value, and then waits outside the producer."""
+    if depth == 0:
+        await producer.submit("value")
+        await asyncio.Event().wait()
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(submit_in_task_groups(producer, depth - 1))
+
+
+@pytest.mark.parametrize("is_bound", [True, False])
+@pytest.mark.parametrize("is_loop_stopped", [True, False])
+@pytest.mark.parametrize("cancelled_task", ["unrelated", "awaited", "outer"])
+def test_blocking_read_excludes_only_values_of_cancelled_task(
+    endpoints: list[str],
+    request: pytest.FixtureRequest,
+    cancelled_task: str,
+    is_loop_stopped: bool,
+    is_bound: bool,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    # The producer's request has its response before the cancellation is confirmed or withdrawn.
+    monkeypatch.setattr("tailwater._running_producers.PROPAGATION_ITERATION_COUNT", 2000)
+    name, transport = request.node.name, GatedTransport()
+    if not is_bound:
+        transport.is_delayed = lambda request: "incarnation" in request.url.params
+    async_client = AsyncClient(endpoints, http_client=httpx.AsyncClient(transport=transport))
+    producer = async_client.get_stream(name).create_producer()
+
+    async def cancel_task() -> list[asyncio.Task[None]]:
+        writer = asyncio.create_task(submit_in_task_groups(producer, 8 if cancelled_task == "outer" else 0))
+        unrelated_task = asyncio.create_task(asyncio.sleep(math.inf))
+        await transport.arrival.wait()
+        if cancelled_task == "awaited":
+            writer.cancel()
+            await asyncio.wait([writer])
+        else:
+            (writer if cancelled_task == "outer" else unrelated_task).cancel()
+        if not is_loop_stopped:
+            assert read_blocking(client, name) == ""
+        return [writer, unrelated_task]
+
+    async def resume_producer() -> None:
+        transport.release.set()
+        async with async_client:
+            await producer.flush()
+
+    with Client(endpoints) as client, asyncio.Runner() as runner:
+        client.get_stream(name).create()
+        _tasks = runner.run(cancel_task())
+        if is_loop_stopped:
+            assert read_blocking(client, name) == ""
+        is_running = cancelled_task == "unrelated"
+        with nullcontext() if is_running else pytest.raises(TailwaterError, match="producer_cancelled"):
+            runner.run(resume_producer())
+        assert read_blocking(client, name) == ("value" if is_running else "")
+        assert not get_barriers(name)

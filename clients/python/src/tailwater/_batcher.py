@@ -58,6 +58,8 @@ class AppendHead:
         self.connection = connection
         self.cancellation_barrier: PendingBarrier | None = None
         """Set from the cancellation of a producer's call until its values so far have an outcome."""
+        self.tentative_cancellation: object | None = None
+        """Identifies the last read that has assumed a cancellation, until that is confirmed or withdrawn."""
         self.acknowledged_count = 0
         self.upload_timeout = 0.0
         """The least attempt timeout of large appends, from the timeout of one until a fast one.
@@ -116,13 +118,14 @@ class Append:
         """Returns whether `error` reports a new barrier, whose index the next attempt then has.
 
         A failed or cancelled producer adopts no index, because its barrier must exclude all its attempts.
+        During a tentative cancellation, the result is `True`, but the next attempt keeps the excluded index.
         """
         if self.is_abandoned or not isinstance(error, ResponseError) or error.code != "stale_barrier_index":
             return False
         index = parse_barrier_index(error.headers) or 0
         if index > (parse_barrier_index(self.head.headers) or 0):
             if self.head.cancellation_barrier:
-                return False
+                return self.head.tentative_cancellation is not None
             self.head.set_headers(self.head.headers | {"stream-barrier-index": str(index)})
         previous_index, self.reported_barrier_index = self.reported_barrier_index, index
         return index > previous_index

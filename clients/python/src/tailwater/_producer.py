@@ -10,6 +10,7 @@ such a read waits for or sends, and fails at any barrier instead of adopting its
 """
 
 import asyncio
+import math
 import time
 import uuid
 from collections import deque
@@ -47,7 +48,7 @@ from ._protocol import (
 )
 from ._renewal import Creation, Renewer, build_renewal_request
 from ._retry import is_timeout
-from ._running_producers import register_producer
+from ._running_producers import call_after_propagation, poll_until, register_producer
 from ._transport import Request
 
 T = TypeVar("T")
@@ -338,6 +339,7 @@ class AsyncProducer(Generic[T]):
         connection = self._head.connection
         incarnation = await fetch_incarnation(connection, connection.name, "producer")
         await complete_pending_barriers(connection, connection.name, is_binding=True)
+        await poll_until(lambda: not self._head.tentative_cancellation, math.inf)
         self._set_incarnation(incarnation)
         if barrier := self._head.cancellation_barrier:
             self._head.cancellation_barrier = bind_barrier(barrier, connection, incarnation)
@@ -405,6 +407,7 @@ class AsyncProducer(Generic[T]):
         head, append_count = self._head, self._append_count
         if not (self._appends and self._loop) or self._error:
             return
+        head.tentative_cancellation = None
         if self._cancellation and head.cancellation_barrier:
             self._cancellation.append_count = append_count
             return
@@ -412,6 +415,28 @@ class AsyncProducer(Generic[T]):
         head.cancellation_barrier = register_barrier(
             head.connection, parse_incarnation(head.headers), cancellation=self._cancellation
         )
+
+    def _record_tentative_cancellation(self) -> None:
+        """Lets a read exclude the attempts so far. They are retried unless a cancellation arrives."""
+        head, read_id = self._head, object()
+        is_cancelled = head.cancellation_barrier and not head.tentative_cancellation
+        if not (self._appends and self._loop) or self._error or is_cancelled:
+            return
+
+        def check_cancellation() -> None:
+            self._detect_cancellation()
+            if head.tentative_cancellation is not read_id:
+                return
+            head.tentative_cancellation = None
+            if head.cancellation_barrier and self._cancellation and not self._error:
+                # A read in another thread may be waiting for this cancellation's values.
+                self._cancellation.is_stopped = True
+                remove_barrier(head.cancellation_barrier)
+                head.cancellation_barrier = self._cancellation = None
+
+        self._record_cancellation()
+        head.tentative_cancellation = read_id
+        call_after_propagation(self._loop, check_cancellation)
 
     def _is_in_use(self) -> bool:
         """Whether a `with` block is open, or a call waits for an acknowledgement."""

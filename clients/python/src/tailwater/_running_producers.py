@@ -32,7 +32,7 @@ class RunningProducer(Protocol):
 
     def _detect_cancellation(self) -> None: ...
 
-    def _record_cancellation(self) -> None: ...
+    def _record_tentative_cancellation(self) -> None: ...
 
 
 # Each producer keeps the set of its stream alive.
@@ -89,38 +89,51 @@ async def poll_until(is_complete: Callable[[], bool], deadline: float) -> None:
         interval = min(1.5 * interval, MAX_POLL_INTERVAL_SECONDS)
 
 
+def call_after_propagation(loop: asyncio.AbstractEventLoop, callback: Callable[[], None]) -> None:
+    """Calls `callback` in `loop`, which may belong to another thread, after its earlier cancellations."""
+
+    def count_iteration(remaining_count: int) -> None:
+        if remaining_count > 1:
+            loop.call_soon(count_iteration, remaining_count - 1)
+        else:
+            callback()
+
+    # The loop may be closed.
+    with suppress(RuntimeError):
+        loop.call_soon_threadsafe(count_iteration, PROPAGATION_ITERATION_COUNT)
+
+
 async def detect_cancellations(
     loop: asyncio.AbstractEventLoop, producers: list[RunningProducer], deadline: float
 ) -> None:
-    """Lets `loop`, which may belong to another thread, iterate, and then checks its `producers` in it."""
-    remaining_count = PROPAGATION_ITERATION_COUNT
+    """Lets `loop` iterate, and then checks its `producers` in it."""
+    is_complete = False
 
-    def count_iteration() -> None:
-        nonlocal remaining_count
-        if remaining_count > 1:
-            loop.call_soon(count_iteration)
-        else:
-            for producer in producers:
-                producer._detect_cancellation()
-        remaining_count -= 1
+    def check_producers() -> None:
+        nonlocal is_complete
+        for producer in producers:
+            producer._detect_cancellation()
+        is_complete = True
 
-    # The loop may have been closed since the caller's check.
-    with suppress(RuntimeError):
-        loop.call_soon_threadsafe(count_iteration)
+    call_after_propagation(loop, check_producers)
     if loop is asyncio.get_running_loop():
         for _ in range(PROPAGATION_ITERATION_COUNT):
             await asyncio.sleep(0)
-    await poll_until(lambda: remaining_count == 0 or not can_loop_run(loop), deadline)
+    await poll_until(lambda: is_complete or not can_loop_run(loop), deadline)
 
 
 def record_undelivered_cancellations(
     loop: asyncio.AbstractEventLoop, producers: list[RunningProducer]
 ) -> None:
-    """A blocked `loop` delivers no cancellation, so that of any task counts for each of `producers`."""
+    """A blocked or stopped `loop` delivers no cancellation, so that of any task may yet reach `producers`."""
     with registry_lock:
-        if is_loop_blocked(loop) and any(task.cancelling() for task in asyncio.all_tasks(loop)):
-            for producer in producers:
-                producer._record_cancellation()
+        if can_loop_run(loop):
+            return
+        has_cancelled_task = any(task.cancelling() for task in asyncio.all_tasks(loop))
+        for producer in producers:
+            producer._detect_cancellation()
+            if has_cancelled_task:
+                producer._record_tentative_cancellation()
 
 
 async def deliver_cancellations(stored_names: Iterable[str]) -> list[RunningProducer]:
@@ -134,8 +147,8 @@ async def deliver_cancellations(stored_names: Iterable[str]) -> list[RunningProd
         loop_producers = [producer for producer in producers if producer._loop is loop]
         if can_loop_run(loop):
             await detect_cancellations(loop, loop_producers, deadline)
-        else:
-            record_undelivered_cancellations(loop, loop_producers)
+        # The loop may have stopped during that wait.
+        record_undelivered_cancellations(loop, loop_producers)
     return producers
 
 
