@@ -31,7 +31,7 @@ pub struct GatewayConfig {
     /// timeout expires first gets no `Retry-After`, and returns at once. The Python client's is 2 s.
     pub token_queue_timeout: Duration,
     /// How long the new token of a live read waits in all. Only a waiting reader can go first when its
-    /// stream gets an append, so this exceeds the clients' first timeouts.
+    /// stream gets an append, so only clients that time out shorten this, to twice `token_queue_timeout`.
     pub tail_token_queue_timeout: Duration,
     /// Most open connections on this worker. Further ones get only health checks, metrics and 503.
     pub max_connection_count: usize,
@@ -71,7 +71,7 @@ impl Default for GatewayConfig {
             client_timeout: Duration::from_secs(30),
             idle_timeout: Duration::from_secs(300),
             token_queue_timeout: Duration::from_millis(900),
-            tail_token_queue_timeout: Duration::from_secs(15),
+            tail_token_queue_timeout: Duration::from_secs(20),
             max_connection_count: 100_000,
             max_tail_count: 200_000,
             max_buffered_body_bytes: 128 << 20,

@@ -231,7 +231,7 @@ impl RouterHandle {
         start: ReadStart,
     ) -> impl Future<Output = WatchOutcome> + Unpin + use<> {
         self.update_router(|router| router.tails.begin_watch(&mut router.requests, name, start))
-            .map(|outcome| outcome.unwrap_or(WatchOutcome::Lost))
+            .map(|outcome| outcome.unwrap_or(WatchOutcome::Failed))
     }
 
     /// Opens a tail that sees every append acknowledged before this call, and all later ones.

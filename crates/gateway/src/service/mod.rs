@@ -32,6 +32,7 @@ mod retry_schedule;
 mod routes;
 pub mod shedding;
 mod tail_reader;
+mod tail_timeout;
 pub mod timing;
 mod token_priority;
 pub mod token_queue;

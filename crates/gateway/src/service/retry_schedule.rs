@@ -29,6 +29,8 @@ struct SlotQueue {
     backlog: Cell<Option<(Instant, Instant)>>,
     /// The time from a client's slot until its next refusal, which is no interruption.
     refusal_time: Duration,
+    /// The limit on delays while the backlog is young, if it exceeds half a second.
+    initial_max_delay: Duration,
 }
 
 impl SlotQueue {
@@ -42,7 +44,8 @@ impl SlotQueue {
     fn reserve_slot(&self, now: Instant, interval: Duration, max_delay: Duration) -> u16 {
         let (start_time, last_slot) =
             self.backlog.get().filter(|(_, slot)| *slot + self.refusal_time >= now).unwrap_or((now, now));
-        let max_delay = ((now - start_time) / 2).clamp(Duration::from_millis(500), max_delay);
+        let max_delay =
+            ((now - start_time) / 2).max(self.initial_max_delay).clamp(Duration::from_millis(500), max_delay);
         let slot = (last_slot.max(now) + interval).min(now + max_delay);
         self.backlog.set(Some((start_time, slot)));
         (slot - now).as_secs() as u16
@@ -62,14 +65,24 @@ impl MeteredSlotQueue {
         Self { slots: SlotQueue { refusal_time, ..Default::default() }, ..Default::default() }
     }
 
+    pub fn with_initial_max_delay(initial_max_delay: Duration) -> Self {
+        Self { slots: SlotQueue { initial_max_delay, ..Default::default() }, ..Default::default() }
+    }
+
     /// Returns the whole seconds until the next slot. There are at least `min_rate` slots in a second.
     pub fn reserve_slot(&self, now: Instant, counter: u64, min_rate: u32, max_delay: Duration) -> u16 {
+        let rate = self.sample_rate(now, counter);
+        self.slots.reserve_slot(now, Duration::from_secs(1) / rate.max(min_rate), max_delay)
+    }
+
+    /// Returns by how much `counter` has recently grown in a second.
+    pub fn sample_rate(&self, now: Instant, counter: u64) -> u32 {
         let mut sample @ (time, count, _) = self.rate_sample.get().unwrap_or((now, counter, 0));
         if now >= time + RATE_SAMPLE_INTERVAL {
             sample = (now, counter, ((counter - count) as f64 / (now - time).as_secs_f64()) as u32);
         }
         self.rate_sample.set(Some(sample));
-        self.slots.reserve_slot(now, Duration::from_secs(1) / sample.2.max(min_rate), max_delay)
+        sample.2
     }
 }
 

@@ -37,20 +37,20 @@ pub(super) struct TailPosition {
     pub start: ReadStart,
 }
 
-/// The recent valid tokens of tails minus the invalid ones, in the ordinary order. A watch needs a surplus on its connection
-/// or its worker. So a flood of forged tokens causes no reads, and takes no priority from a proxy's connection.
+/// The recent valid tokens of tails minus the invalid ones, in the ordinary order. A watch needs a surplus on its connection,
+/// or for a new connection on its worker. So a flood of forged tokens causes no reads, and takes no priority from a proxy's connection.
 #[derive(Default)]
-pub struct TokenHistory(Cell<u8>);
+pub struct TokenHistory(Cell<Option<u8>>);
 
 impl TokenHistory {
     pub fn record_verification(&self, is_valid: bool) {
-        self.0.update(|surplus| {
-            surplus.saturating_add_signed(if is_valid { 1 } else { -1 }).min(MAX_VALID_SURPLUS)
-        });
+        let surplus = self.0.get().unwrap_or(0).saturating_add_signed(if is_valid { 1 } else { -1 });
+        self.0.set(Some(surplus.min(MAX_VALID_SURPLUS)));
     }
 
-    fn has_valid_surplus(&self) -> bool {
-        self.0.get() > 0
+    /// Returns whether at least half of the recent tokens were invalid.
+    pub fn is_forged(&self) -> bool {
+        self.0.get() == Some(0)
     }
 }
 
@@ -117,20 +117,24 @@ impl StreamService {
         loop {
             sleep(delay).await;
             delay *= 2;
-            if !token.history.has_valid_surplus() && !priority.token_history.has_valid_surplus() {
+            if token.history.0.get().or(priority.token_history.0.get()).unwrap_or(0) == 0 {
                 continue;
             }
-            let turn = priority.watch_turn.acquire_permit(token.connection_id).await?;
+            // Leadership moves end thousands of watches. Those must not delay the first one of a reader that has just moved.
+            let client_id = ClientId(token.connection_id.0 ^ u64::from(token.watch_time.get().is_some()));
+            let turn = priority.watch_turn.acquire_permit(client_id).await?;
             while !self.router.can_watch_stream() {
                 sleep(TICK_INTERVAL).await;
             }
             self.worker.scheduler.charge_turn(WorkClass::Watch, WATCH_TIME).await;
             let watch = self.router.watch_stream(position.name.clone(), position.start);
+            token.watch_time.update(|time| time.or_else(|| Some(Instant::now())));
             drop(turn);
             match watch.await {
                 WatchOutcome::Ready => return Some(()),
                 WatchOutcome::Rejected => return None,
                 WatchOutcome::Lost => {}
+                WatchOutcome::Failed => token.watch_time.set(None),
             }
         }
     }

@@ -14,12 +14,13 @@ use tailwater_access::Grant;
 use tailwater_budget::Budget;
 use tailwater_types::ClientId;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use super::StreamService;
 use super::dispatch::RequestDispatcher;
 use super::fair_semaphore::FairSemaphore;
 use super::retry_schedule::MeteredSlotQueue;
+use super::tail_timeout::TailTimeouts;
 use super::token_priority::{TailPosition, TokenHistory, TokenPriority};
 use crate::budgets::REQUEST_BYTES;
 use crate::client::Client;
@@ -36,6 +37,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(20);
 
 /// Reserved for the state of each watch, in addition to its stream's name.
 const WATCH_BYTES: usize = 1 << 10;
+/// A watch and an early verification normally take much less.
+const MIN_WATCH_DURATION: Duration = Duration::from_millis(1500);
 /// A page has few tails. A backend with more has a connection of its own, which gets its turn soon.
 const MAX_WATCHED_TAIL_COUNT: usize = 16;
 /// A larger body of a multi-tail request is not parsed before its token is verified.
@@ -47,6 +50,15 @@ pub(super) struct NewToken {
     pub connection_id: ClientId,
     /// That of its connection.
     pub history: Rc<TokenHistory>,
+    /// When its first watch began whose read has not failed.
+    pub watch_time: Cell<Option<Instant>>,
+}
+
+impl NewToken {
+    /// Returns whether it has had its chance of priority. That does not depend on the state of its streams.
+    fn is_watched(&self) -> bool {
+        self.watch_time.get().is_some_and(|time| time.elapsed() >= MIN_WATCH_DURATION)
+    }
 }
 
 /// Dropping it leaves the queue.
@@ -109,6 +121,7 @@ pub(super) struct TokenQueues {
     reads: TokenQueue,
     tails: TokenQueue,
     pub priority: TokenPriority,
+    tail_timeouts: TailTimeouts,
 }
 
 impl TokenQueues {
@@ -122,7 +135,11 @@ impl TokenQueues {
         Self {
             writes: create_queue(&budgets.unverified_writes, config.token_queue_timeout),
             reads: create_queue(&budgets.unverified_reads, config.token_queue_timeout),
-            tails: create_queue(&budgets.unverified_tails, config.tail_token_queue_timeout),
+            tails: TokenQueue {
+                retries: MeteredSlotQueue::with_initial_max_delay(MAX_RETRY_DELAY),
+                ..create_queue(&budgets.unverified_tails, config.tail_token_queue_timeout)
+            },
+            tail_timeouts: TailTimeouts::new(),
             priority: TokenPriority::new(config.tail_token_queue_timeout),
         }
     }
@@ -158,7 +175,7 @@ impl StreamService {
         token: &NewToken,
         positions: oneshot::Receiver<Vec<TailPosition>>,
     ) -> Result<Rc<Grant>, Problem> {
-        let TokenQueues { tails: queue, priority, .. } = &self.token_queues;
+        let TokenQueues { tails: queue, priority, tail_timeouts, .. } = &self.token_queues;
         let verify_early = async {
             let positions = positions.await.ok()?;
             let byte_count =
@@ -166,17 +183,37 @@ impl StreamService {
             let _reservation = queue.budget.try_reserve_bytes(Some(token.connection_id), byte_count).ok()?;
             self.verify_token_early(token, &positions).await
         };
-        tokio::select! {
+        let start_time = Instant::now();
+        let early_refusal_time = start_time + 2 * self.config.token_queue_timeout;
+        let wait_for_refusal = async {
+            sleep_until(early_refusal_time).await;
+            if !tail_timeouts.refuses_early() {
+                sleep_until(start_time + self.config.tail_token_queue_timeout).await;
+            }
+        };
+        let mut waiter = tail_timeouts.add_waiter((!token.history.is_forged()).then_some(early_refusal_time));
+        let result = tokio::select! {
             biased;
-            // The wait itself has bounded the rate of retries, so this refusal needs no slot.
-            () = sleep(self.config.tail_token_queue_timeout) => Err(refuse_token()),
+            () = wait_for_refusal => Err(self.refuse_tail_token(token)),
             result = self.verify_token_in_order(queue, token) => {
                 token.history.record_verification(result.is_ok());
                 priority.token_history.record_verification(result.is_ok());
+                tail_timeouts.record_verification();
                 result
             }
             Some(grant) = verify_early => Ok(grant),
+        };
+        waiter.abandonment_time = None;
+        result
+    }
+
+    /// A reader that may be active returns sooner than an idle one.
+    fn refuse_tail_token(&self, token: &NewToken) -> Problem {
+        let TokenQueues { tails, tail_timeouts, .. } = &self.token_queues;
+        if !token.is_watched() {
+            return tails.refuse_with_retry_slot();
         }
+        refuse_token().delay_retry(ErrorCode::Overloaded, || tail_timeouts.reserve_idle_slot())
     }
 }
 
@@ -192,7 +229,12 @@ impl RequestDispatcher {
         let reservation = (queue.budget)
             .try_reserve_bytes(Some(connection_id), REQUEST_BYTES + head_charge_bytes + token.len())
             .map_err(|_| queue.refuse_with_retry_slot())?;
-        let token = NewToken { text: token.to_vec(), connection_id, history: client.token_history.clone() };
+        let token = NewToken {
+            text: token.to_vec(),
+            connection_id,
+            history: client.token_history.clone(),
+            watch_time: Cell::new(None),
+        };
         let (position_sender, positions) = (token_use == TokenUse::Tail).then(oneshot::channel).unzip();
         let (dispatcher, start_time) = (self.clone(), Instant::now());
         let verify_token = async move {

@@ -33,9 +33,11 @@ pub enum WatchOutcome {
     Rejected,
     /// No leader reports the stream's appends. A new watch can succeed.
     Lost,
+    /// No leader has answered, for a cause that does not depend on the stream. A new watch can succeed.
+    Failed,
 }
 
-/// Dropping it means [`WatchOutcome::Lost`].
+/// Dropping it means [`WatchOutcome::Failed`].
 type WatchSender = oneshot::Sender<WatchOutcome>;
 
 pub(crate) struct WatchRead {
@@ -73,9 +75,12 @@ impl Watches {
 
     /// Ends the watches on `node`: those in `group`, or all.
     pub fn handle_loss(&mut self, node: NodeId, group: Option<GroupId>) {
-        self.streams.retain(|stream, watched| {
-            watched.node != node || group.is_some_and(|group| group != stream.group)
+        let lost_streams = (self.streams).extract_if(|stream, watched| {
+            watched.node == node && group.is_none_or(|group| group == stream.group)
         });
+        for sender in lost_streams.flat_map(|(_, watched)| watched.senders) {
+            _ = sender.send(WatchOutcome::Lost);
+        }
     }
 }
 
@@ -111,11 +116,10 @@ impl Tails {
         self.watches.read_count -= 1;
         let (info, attempt) = match result {
             Ok((Ok(page), attempt)) => (page.info, attempt),
-            Ok((Err(_), _)) => {
-                _ = sender.send(WatchOutcome::Rejected);
+            result => {
+                _ = sender.send(if result.is_ok() { WatchOutcome::Rejected } else { WatchOutcome::Failed });
                 return;
             }
-            Err(_) => return,
         };
         let stream = StreamKey { group, stream_id: info.stream_id };
         let watched = (self.watches.streams.entry(stream))
@@ -123,7 +127,9 @@ impl Tails {
         watched.node = attempt.node;
         if info.close_reason.is_some() || resolve_start(start, &info) != Some(info.tail_offset) {
             _ = sender.send(WatchOutcome::Ready);
-        } else if !self.attachments.is_superseded(stream, attempt) {
+        } else if self.attachments.is_superseded(stream, attempt) {
+            _ = sender.send(WatchOutcome::Lost);
+        } else {
             watched.senders.push(sender);
         }
     }

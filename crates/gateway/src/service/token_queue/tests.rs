@@ -6,7 +6,7 @@ use tailwater_router::{RouterConfig, RouterHandle, TICK_INTERVAL};
 use tailwater_types::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::{LocalSet, spawn_local};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::*;
 use crate::Credentials;
@@ -25,7 +25,7 @@ fn create_dispatcher(config: GatewayConfig) -> Rc<RequestDispatcher> {
         worker: 0,
         partitioning: 1.into(),
         seed: 1,
-        memory_budget_bytes: 1 << 20,
+        memory_budget_bytes: 64 << 20,
     });
     router.set_replicas(GROUP, &[NODE]);
     let admin = Box::new(|_| std::future::pending().boxed_local());
@@ -144,7 +144,7 @@ async fn verify_a_waiting_token_once_its_stream_has_bytes() {
 
 #[tokio::test(start_paused = true)]
 async fn treat_an_unauthorized_token_alike_on_active_and_idle_streams() {
-    for (is_forged, backlog_time) in [(true, 5 * SECOND), (false, 5 * SECOND), (true, 20 * SECOND)] {
+    for (is_forged, backlog_time) in [(true, 5 * SECOND), (false, 5 * SECOND), (true, 25 * SECOND)] {
         run_test(async |gateway| {
             let turn = gateway.block_ordinary_queue().await;
             let names = ["idle", "active"];
@@ -233,6 +233,32 @@ async fn watch_each_stream_of_a_multi_tail_request_whose_body_arrives_late() {
         assert_eq!(&status_line, b"HTTP/1.1 200");
     })
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn bound_the_requests_of_idle_readers_whatever_their_timeout() {
+    const READER_COUNT: u32 = 6000;
+    for client_timeout in [2 * SECOND, 5 * SECOND, 60 * SECOND] {
+        run_test(async |gateway| {
+            let _turn = gateway.block_ordinary_queue().await;
+            let (start_time, late_request_count) = (Instant::now(), Cell::new(0));
+            let run_reader = async |index| {
+                sleep(SECOND * index / READER_COUNT).await;
+                while let seconds @ ..100 = start_time.elapsed().as_secs() {
+                    late_request_count.update(|count| count + u32::from(seconds >= 20));
+                    if let Ok((result, _)) =
+                        timeout(client_timeout, gateway.queue_tail("token", "idle")).await
+                    {
+                        sleep(SECOND * result.unwrap_err().into_parts().0.retry_delay_seconds.into()).await;
+                    }
+                }
+            };
+            join_all((0..READER_COUNT).map(run_reader)).await;
+            let rate = late_request_count.get() / 80;
+            assert!(rate < 500, "{rate} requests/s with a timeout of {client_timeout:?}");
+        })
+        .await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
