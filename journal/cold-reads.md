@@ -86,4 +86,4 @@ GETs are hedged. Once a client has read 2 MiB of a stream in order, the leader f
 for each worker thread, and up to 164 MiB/s while that [delays no append](../docs/capacity.md#background-traffic). A node runs at most 128 small cold reads and 128 large ones at a time, or fewer
 if their pages exceed about 3% of `node.memory_budget`. Further reads [wait or get 503](../docs/http-api.md#overload), which `tailwater_tiering_shed_reads_total` counts.
 While the store answers no GET, 16 reads of each node wait for it, and the others fail at once. Above 100 refusals of cold reads a second for each worker,
-`Retry-After` grows, to at most half of the time since the refusals began and 200 s.
+`Retry-After` grows, to at most half of the time since the refusals began. It exceeds 12 s only above 1,000 refusals a second, and never 30 s.

@@ -21,7 +21,7 @@
 
 **Elsewhere.** The token queue had this mistake until 2cbd8c84.
 
-**Fix.** After its `ClientHello`, a handshake waits for a lock, which it holds for the key exchange and the signature. The scheduler's queue thus has at most one new handshake, and started ones
+**Fix** (f640d60e). After its `ClientHello`, a handshake waits for a lock, which it holds for the key exchange and the signature. The scheduler's queue thus has at most one new handshake, and started ones
 finish at once. A client that closes leaves the lock's queue. While the oldest has waited for over 0.5 s, the newest goes first, because the oldest is the nearest to its timeout.
 
 The first version had no effect: 385 readers were connected after 60 s. A task took and released the free lock within one poll, so the backlog stayed in the scheduler's queue. Its unit test had no scheduler, and passed.
