@@ -181,7 +181,11 @@ impl StreamService {
             let byte_count =
                 positions.iter().map(|position| WATCH_BYTES + position.name.as_str().len()).sum();
             let _reservation = queue.budget.try_reserve_bytes(Some(token.connection_id), byte_count).ok()?;
-            self.verify_token_early(token, &positions).await
+            match self.verify_token_early(token, &positions).await {
+                // A full budget refuses requests, so the release of `_reservation` would reveal what the watches have found.
+                None => std::future::pending().await,
+                grant => grant,
+            }
         };
         let start_time = Instant::now();
         let early_refusal_time = start_time + 2 * self.config.token_queue_timeout;

@@ -167,6 +167,22 @@ async fn treat_an_unauthorized_token_alike_on_active_and_idle_streams() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn charge_a_forged_token_alike_on_active_and_idle_streams() {
+    run_test(async |gateway| {
+        let _turn = gateway.block_ordinary_queue().await;
+        let (token, budgets) =
+            (sign_token(&create_issuer(), "a"), &gateway.dispatcher.service.metrics.budgets);
+        let measure_charge = async |name: &str| {
+            let _tail = gateway.queue_tail(&token, name);
+            sleep(SECOND).await;
+            budgets.get_request_bytes() - name.len()
+        };
+        assert_eq!(measure_charge("active").await, measure_charge("idle").await);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn suspend_the_priority_of_a_stream_after_a_denial() {
     run_test(async |gateway| {
         let _turn = gateway.block_ordinary_queue().await;
