@@ -30,4 +30,4 @@ The first version had no effect: 385 readers were connected after 60 s. A task t
 
 **Cost.** In a burst of over 0.5 s, early clients are served last. Each handshake takes one more poll.
 
-**Tests.** `finish_started_handshakes_before_new_ones` and `complete_a_burst_that_outlasts_the_timeouts_of_its_clients` in `crates/gateway` fail without the lock and without the reversed order.
+**Tests.** `finish_started_handshakes_before_new_ones` and `complete_a_burst_that_outlasts_the_timeouts_of_its_clients` in `crates/gateway` fail without the lock and without the reversed order. [`tls_reconnections.py`](../../tests/soak/tls_reconnections.py) repeats the case on real processes, outside CI.
