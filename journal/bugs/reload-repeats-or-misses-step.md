@@ -33,7 +33,7 @@ The route answers 204 both before the response has started and after it has ende
 | The page repeats its lookup, and asks for a finished response too | Chosen. It runs nothing twice, and an unchanged route gains the responses that start late |
 
 **Fix.** The tab saves the request's time and question, and the stream of its previous response. After a reload it repeats the lookup with `?finished=true`, every 0.25 to 2 s, until the request is 60 s old.
-It accepts a finished response only with the request's header, or as an earlier step of the same answer, whose replay sends a lost step again. If the saved messages precede the request,
+It accepts a finished response only with the request's header, or as an earlier step of the same answer, whose replay sends a lost step again and [does not end the lookups](reload-stops-at-previous-response.md). If the saved messages precede the request,
 the page adds the question, and removes what an edit has replaced.
 
 **Cost.** After such a reload, a request that was lost or refused causes about 40 lookups. `sessionStorage` holds the question until the route has answered.

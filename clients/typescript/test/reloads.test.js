@@ -10,6 +10,7 @@ import {
   addOutput,
   buildCall,
   buildText,
+  getOutputs,
   installSessionStorage,
   resumeTexts,
   waitForText,
@@ -32,7 +33,7 @@ class ChatRoutes {
     this.client = client;
   }
 
-  loadPage(messages = []) {
+  loadPage(messages = [], callbacks = {}) {
     const fetch = async (url, { method, body }) => {
       if (method === "POST") this.postCount++;
       if (method === "POST" && this.#arrival) return this.#arrival.resolve(JSON.parse(body)) ?? createGate();
@@ -43,7 +44,12 @@ class ChatRoutes {
       return stream ? Response.json({ stream }) : new Response(null, { status: 204 });
     };
     const transport = new TailwaterChatTransport({ client: this.client, fetch });
-    return createMemoryChat(AbstractChat, { id: this.id, transport, messages: structuredClone(messages) });
+    return createMemoryChat(AbstractChat, {
+      id: this.id,
+      transport,
+      messages: structuredClone(messages),
+      ...callbacks,
+    });
   }
 
   /** Returns the request that `sendRequest` posts, which never gets an answer. */
@@ -111,6 +117,55 @@ test("reloads during unanswered requests", TEST_OPTIONS, async (context) => {
       await producer.close();
       assert.equal(chat.messages.map(({ parts }) => parts[0].text).join(), expectedTexts);
       await chat.stop();
+    });
+  }
+
+  /** Reloads the page, which first replays the previous response. Returns when it has looked that up again. */
+  async function reloadAfterPreviousResponse(subtest, routes, savedMessages) {
+    let replayCount = 0;
+    const chat = routes.loadPage(savedMessages, { onFinish: () => replayCount++ });
+    subtest.after(() => chat.stop());
+    await chat.resumeStream();
+    await waitUntil("the page repeats its lookup", () => routes.lookupCount >= 3);
+    assert.equal(replayCount, 1);
+    return chat;
+  }
+
+  for (const reloadCount of [1, 2]) {
+    await context.test(
+      `a page gets the step after its user's output, reloads = ${reloadCount}`,
+      async (subtest) => {
+        const routes = new ChatRoutes(client);
+        const question = { id: "question", role: "user", parts: [{ type: "text", text: "q1" }] };
+        await (await routes.startResponse({ messages: [question] }, true, [buildCall("a")])).close();
+        const firstChat = routes.loadPage([question]);
+        await firstChat.resumeStream();
+        const savedMessages = structuredClone(firstChat.messages);
+        await addOutput(firstChat, "a");
+        const request = await routes.interceptRequest(() => firstChat.sendMessage());
+        let chat;
+        for (let index = 0; index < reloadCount; index++) {
+          await chat?.stop();
+          routes.lookupCount = 0;
+          chat = await reloadAfterPreviousResponse(subtest, routes, savedMessages);
+        }
+        await routes.completeResponse(request);
+        await waitForText(chat, "a2");
+        assert.deepEqual([getOutputs(chat), routes.postCount], [["a"], 1]);
+      },
+    );
+  }
+
+  for (const [name, sendRequest, expectedTexts] of [
+    ["question", sendQuestion, "q1,a1,q2,a2"],
+    ["edit", sendEdit, "edited,a2"],
+  ]) {
+    await context.test(`a page gets the ${name} after an answer that was not saved`, async (subtest) => {
+      const { routes, savedMessages, request } = await startSecondTurn(sendRequest);
+      const chat = await reloadAfterPreviousResponse(subtest, routes, savedMessages.slice(0, 1));
+      await routes.completeResponse(request);
+      await waitForText(chat, name === "question" ? "a1a2" : "a2");
+      assert.equal(chat.messages.map(({ parts }) => parts[0].text).join(), expectedTexts);
     });
   }
 

@@ -78,6 +78,8 @@ export class ChatController {
   #toolCallback: unknown;
   /** The number of chunks that the chat has read in all responses. */
   #chunkCount = 0;
+  /** Whether the chat has read a response, other than one that precedes an unanswered request. */
+  #hasReadAnswer = false;
   /** A response that the route has named during the last read. It may have ended since. */
   #laterStream: Stream | undefined;
   /** Absent after the chat's first request or resumption. */
@@ -163,15 +165,18 @@ export class ChatController {
       if (lookup.signal.aborted || this.#getUnreadResponse()) return;
     } else {
       const stored = outcome.value;
-      // A chat that has read a response lacks its question only after a deletion.
+      // A chat that has read the answer lacks its question only after a deletion.
       const messages =
-        stored && this.#chunkCount === 0
+        stored && !this.#hasReadAnswer
           ? this.history.restoreQuestion(stored.page, chat.messages)
           : chat.messages;
       const response = stored && this.history.matchResponse(stored.stream, stored.page, messages);
-      if (response && (stored.isNamed || this.#hasTurn(response))) {
+      // Until the unanswered request starts its response, each lookup names the previous one again.
+      const isRead = unansweredRequest && response === this.#response && !this.#hasUnreadChunks;
+      if (response && !isRead && (stored.isNamed || this.#hasTurn(response))) {
         if (messages !== chat.messages) chat.messages = messages;
-        return this.#replayResponse(response, stored.page, sendOptions);
+        await this.#replayResponse(response, stored.page, sendOptions);
+        return this.#scheduleLookup(options);
       }
       chat.clearError();
       this.#scheduleLookup(options);
@@ -367,6 +372,7 @@ export class ChatController {
     try {
       for await (const chunk of response.readChunks(signal, observer, storedPage)) {
         this.#chunkCount++;
+        this.#hasReadAnswer ||= !this.history.getUnansweredRequest();
         hasFailed ||= chunk.type === "error";
         yield chunk;
         if (!signal?.aborted && /^tool-(input-available|approval)/.test(chunk.type))

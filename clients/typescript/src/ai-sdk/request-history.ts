@@ -64,6 +64,12 @@ function isLaterStep(header: Header, earlierHeader: Header): boolean {
   return hasMoreParts && isSameVersion(header.userMessage, earlierHeader.userMessage);
 }
 
+/** Whether a response with `header` is an earlier step of the requested answer, or the answer to another question. */
+function mayPrecedeRequest(header: Header, requestHeader: Header): boolean {
+  if (requestHeader.data) return isLaterStep(requestHeader, header);
+  return header.userMessage !== undefined && !isSameVersion(header.userMessage, requestHeader.userMessage);
+}
+
 function describeStream(response: ChatResponse | undefined): UnansweredRequest["previousStream"] {
   return response?.incarnation === undefined ? undefined : [response.stream.name, response.incarnation];
 }
@@ -250,7 +256,7 @@ export class RequestHistory {
     return response;
   }
 
-  /** Makes `response` the current one. */
+  /** Makes `response` the current one. An unanswered request that may follow it stays the last one. */
   acceptResponse(response: ChatResponse): void {
     if (this.unacceptedResponse === response) this.unacceptedResponse = undefined;
     const [previous, { header }] = [this.lastResponse, response];
@@ -259,7 +265,9 @@ export class RequestHistory {
       previous.nextRequest ??= { header, answer: Promise.resolve(response) };
     this.lastResponse = response;
     this.#supersededStreams.delete(response.stream.name);
-    this.#setLastRequest({ header: response.header, streamName: response.stream.name });
+    const unanswered = this.getUnansweredRequest();
+    if (!unanswered || !mayPrecedeRequest(header, unanswered.header))
+      this.#setLastRequest({ header, streamName: response.stream.name });
   }
 
   supersedeMessages(ids: Iterable<string>): void {
@@ -270,10 +278,10 @@ export class RequestHistory {
     const incarnations = [undefined, parseIncarnation(storedPage.offset)];
     const [superseded, last] = [this.#supersededStreams, this.lastResponse];
     if (superseded.has(stream.name) && incarnations.includes(superseded.get(stream.name))) return undefined;
-    const unanswered = this.getUnansweredRequest();
-    if (unanswered && isUnrelatedResponse(unanswered, stream, storedPage, messages)) return undefined;
     let response = last?.stream.name === stream.name && incarnations.includes(last.incarnation) && last;
     if (!response) {
+      const unanswered = this.getUnansweredRequest();
+      if (unanswered && isUnrelatedResponse(unanswered, stream, storedPage, messages)) return undefined;
       const savedHeader =
         !last && this.#lastRequest?.streamName === stream.name ? this.#lastRequest.header : undefined;
       const header = parseHeader(storedPage.data) ?? savedHeader;

@@ -180,9 +180,9 @@ export class Conversation {
 
   async #loadPage() {
     this.#closePage();
-    const page = { callKeys: new Set(), stopFunctions: new Set() };
+    const page = { callKeys: new Set(), stopFunctions: new Set(), requestedNames: new Set() };
     const fetch = async (url, request) => {
-      const answer = this.#page === page && (await this.#answerRoute(url, request));
+      const answer = this.#page === page && (await this.#answerRoute(page, url, request));
       return this.#page === page ? answer : new Promise(() => {});
     };
     page.transport = this.createClient
@@ -252,8 +252,8 @@ export class Conversation {
       void view.helpers.addToolOutput({ tool: "client", toolCallId, output: toolCallId });
   }
 
-  async #answerRoute(url, { method, body }) {
-    if (method === "POST") return this.#answerRequest(JSON.parse(body));
+  async #answerRoute(page, url, { method, body }) {
+    if (method === "POST") return this.#answerRequest(page, JSON.parse(body));
     const stream = url.endsWith("?finished=true") ? this.#lastName : this.#activeName;
     await sleep(this.random(this.variations.delaysLookups ? 1000 : 60));
     if (this.variations.failsLookups && this.random(4) === 0)
@@ -261,19 +261,22 @@ export class Conversation {
     return stream ? Response.json({ stream }) : new Response(null, { status: 204 });
   }
 
-  async #answerRequest(request) {
+  async #answerRequest(page, request) {
     this.#pendingCount++;
     if (this.variations.delaysRequests) await sleep(this.random(1000));
-    const answer = await this.#startResponse(request);
+    const answer = await this.#startResponse(page, request);
     if (this.variations.delaysRequests) await sleep(this.random(1000));
     this.#pendingCount--;
     return answer;
   }
 
-  async #startResponse(request) {
+  async #startResponse(page, request) {
     const { stream, producer } = this.createClient
       ? await claimResponse(this.backendClient, `chat/${this.#id}/`, request)
       : {};
+    // Only a reload may repeat a step's request. A route without `claimResponse` would run the step twice.
+    if (page.requestedNames.has(stream?.name)) this.result.errors.push("a page has requested a step twice");
+    if (stream) page.requestedNames.add(stream.name);
     if (stream && !producer) return Response.json({ stream: stream.name });
     this.result.requests.push(normalizeMessages(request.messages));
     const chunks = await this.#generateChunks(request.messages);
