@@ -43,6 +43,7 @@ What remains is the first second. The generator's appends and active readers wai
 | Risk | Rule |
 |---|---|
 | An early 401 shows that the stream is active | Only a token that may read the stream is answered early. Any other stays in the queue, and is verified again there |
+| A watch that ends frees memory, which a full budget [reveals](bugs/unverified-token-learns-stream-length.md) | The charge stays until the request leaves the queue |
 | A later cache hit shows the same | A denied early verification caches nothing |
 | Thousands of denied early verifications slow the queue measurably | After one, the stream has no priority for up to 10 s. Anybody who knows a name can cause that, and its readers then wait in the ordinary order |
 | Forged tokens cause reads of disks and of the bucket | A watch needs mostly valid recent tokens on its connection, or for a new connection on its worker. At most 4,096 reads are unfinished, and they count as one client |
@@ -55,6 +56,24 @@ Beside a flood of forged tokens from 3,000 readers, and without the busy loops, 
 
 Only a pending request can go first, so c9d9dd64 held tails for 15 s. My guess was that clients with shorter timeouts would repeat them cheaply. On 48 slow machines, a rolling restart **failed**: a node held up to
 38,000 tails, which the generator repeated every 5.5 s, and opened only 300-500 a second. A client that times out gets no `Retry-After`, so nothing bounded those requests.
+
+The emulation has 220,000 tails and 9,000 appends/s, and two busy loops on each node's core. The appends alone then take half to two thirds of what is left, so it is at the edge of overload, and repeated runs differ widely. These are single runs
+with the generator's fixed timeout of 5 s. The later builds also have other changes.
+
+| Rule for clients that time out | Requests/s at a node 25 s after the kill | Acknowledgements normal after | Slowest delivery |
+|---|---|---|---|
+| None (b06bc3e6) | 318,576 timeouts in all | 44 s | 22 s |
+| Refuse all after 1.8 s. Unwatched readers get the old slots, which start short | 1,700-2,400, but 8,000 until second 13 | 24 and 36 s | 22 and 34 s |
+| The same with long slots from the start | 900-1,000 | 16 s | 38 s |
+| Refuse only watched readers; waiters requeue for their watch every 0.9 s | 3,000-4,500 | Never | 70 s |
+| The same without requeueing | 4,800-5,900 | Never | 57 s |
+| **Refuse all after 1.8 s, with long slots, once each waiter has timed out 1.5 times** (debf2f77) | 650 | 24 s | 46 s |
+
+Requeueing made timers and wake-ups the largest part of the profile, and left signatures about 6%. The late trigger spares clients whose timeout grows, because a refused reader has no priority. With the generator's doubling timeout, the last version
+normalized acknowledgements after 24 s, and its slowest delivery took 16 s; b06bc3e6 had 24 s and 12 s. With a timeout of 25 s, an earlier version needed 8 s, and its slowest delivery took 6 s.
+
+**That bounds the requests, but is no good result.** With fixed timeouts, active readers sleep for up to a minute, and the node idles meanwhile, because it has measured its rate while it was saturated. Appends do not keep their share either:
+the heads, tasks and timers of 37,000 requests come first, and only the heads count against a share. One task for each queue, with plain entries, would cost less than a task with timers for each request.
 
 ## What did not help
 

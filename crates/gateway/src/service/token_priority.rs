@@ -5,13 +5,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::future::ready;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, RandomState};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::FxHashSet;
 use tailwater_access::Grant;
 use tailwater_router::{TICK_INTERVAL, WatchOutcome};
 use tailwater_types::{ClientId, ReadStart, StreamName};
@@ -60,6 +60,8 @@ pub(super) struct TokenPriority {
     /// Streams take turns, so that a large audience does not delay the conversations.
     verification_turn: FairSemaphore,
     pub token_history: TokenHistory,
+    /// Keyed, or a client could observe a denial on another stream through a colliding name of its own.
+    name_hasher: RandomState,
     /// The name hashes of the streams with a denied early verification, and since when they are collected. Further
     /// denials would take the turns of valid tokens, and the delay of those would reveal that the stream is active.
     denied_streams: RefCell<(FxHashSet<u64>, Instant)>,
@@ -71,6 +73,7 @@ impl TokenPriority {
             watch_turn: FairSemaphore::new(1, timeout),
             verification_turn: FairSemaphore::new(1, timeout),
             token_history: TokenHistory::default(),
+            name_hasher: RandomState::new(),
             denied_streams: RefCell::new((FxHashSet::default(), Instant::now())),
         }
     }
@@ -98,7 +101,8 @@ impl StreamService {
 
     async fn verify_token_for_stream(&self, token: &NewToken, position: &TailPosition) -> Option<Rc<Grant>> {
         self.wait_for_new_bytes(token, position).await?;
-        let (priority, name_hash) = (&self.token_queues.priority, FxBuildHasher.hash_one(&position.name));
+        let priority = &self.token_queues.priority;
+        let name_hash = priority.name_hasher.hash_one(&position.name);
         let _turn = priority.verification_turn.acquire_permit(ClientId(name_hash)).await?;
         if priority.has_recent_denial(name_hash) {
             return None;
