@@ -34,6 +34,8 @@ A tail costs about 80 µs for its ES256 signature, 6 µs for its head, and 7 µs
 | d1f6065f | 1.8, 2.9 and 5.4 s | 6.0-10.5 s | 34,000-48,000 |
 | c9d9dd64 | 0.25, 0.19 and 0.39 s | 0.9-1.4 s | 0 |
 
+Two later pairs gave 0.29 and 0.25 s at debf2f77, against 1.9 and 4.4 s.
+
 The watch and the longer wait in the queue were measured only together. The first version covered only `GET`. The TypeScript client sends multi-tail requests in a browser, so b06bc3e6 added their first 16 items.
 
 What remains is the first second. The generator's appends and active readers wait in their connections behind the heads of idle tails. With those on other connections, the slowest delivery took 0.35 s.
@@ -65,8 +67,8 @@ with the generator's fixed timeout of 5 s. The later builds also have other chan
 | None (b06bc3e6) | 318,576 timeouts in all | 44 s | 22 s |
 | Refuse all after 1.8 s. Unwatched readers get the old slots, which start short | 1,700-2,400, but 8,000 until second 13 | 24 and 36 s | 22 and 34 s |
 | The same with long slots from the start | 900-1,000 | 16 s | 38 s |
-| Refuse only watched readers; waiters requeue for their watch every 0.9 s | 3,000-4,500 | Never | 70 s |
-| The same without requeueing | 4,800-5,900 | Never | 57 s |
+| Refuse only watched readers; waiters requeue for their watch every 0.9 s | 3,000-4,500 | Not within the run | 70 s |
+| The same without requeueing | 4,800-5,900 | Not within the run | 57 s |
 | **Refuse all after 1.8 s, with long slots, once each waiter has timed out 1.5 times** (debf2f77) | 650 | 24 s | 46 s |
 
 Requeueing made timers and wake-ups the largest part of the profile, and left signatures about 6%. The late trigger spares clients whose timeout grows, because a refused reader has no priority. With the generator's doubling timeout, the last version

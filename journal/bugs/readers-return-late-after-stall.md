@@ -26,6 +26,8 @@ One run each of three one-worker nodes, with the peak's 26 history reads a secon
 | 100 | 215,000 | 15,718 readers were still waiting after 90 s | 18 ms |
 | 1,000 from the start | 1.8 million | All were served within about 20 s | 24 ms |
 
+The final rule ran only with a stall of 90 s and 173 reads a second for each worker. It refused 340 a second after 40 s and 900 at the end. All readers were served within about 20 s, while chat's p99 rose from 20 to 35 ms.
+
 **Cost.** A refusal takes 120-170 µs on a lightly loaded node, mostly in wake-ups, because it passes the leader's quorum round and the thread of stored reads. At the end of that stall, this is up to a sixth of a core.
 Above 30,000 waiting readers for each worker, their retries grow with their number. A cache of refusals in the gateway would be cheaper, but could refuse a readable stream, and was not built.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A [watch](../reader-admission.md) freed its memory when it ended, which depends on the stream. A connection's full share of that budget refuses its next request.
 
-**Fix** (1bece3b2). The charge stays until the request leaves the queue. The same tester noticed that the names of denied streams had an unkeyed hash, through which a client could observe a denial on another stream. The hash now has a key.
+**Fix** (1bece3b2). The charge stays until the request leaves the queue. The same tester noticed that the names of denied streams had an unkeyed hash, through which a client could observe a denial on another stream. The hash now has a key (fc09350b), which has no test. The tester's script then got 1,705-1,735 refusals in all three cases.
 
 **What remains.** A denied early verification takes one signature's time, at most once in 10 s for each stream, and only if that stream has new bytes.
 
