@@ -8,7 +8,7 @@ use crate::harness::*;
 const TAIL_OFFSET: StreamOffset = StreamOffset(5);
 
 fn build_page() -> Reply {
-    build_page_with_ttl(3600)
+    build_page_with_ttl(120)
 }
 
 fn build_page_with_ttl(ttl_seconds: u64) -> Reply {
