@@ -144,8 +144,9 @@ impl FeedWorkload {
         {
             Some(Ok(_)) if self.is_feed_created.replace(true) => return Ok(()),
             Some(Ok(_)) => {
-                self.precedes_recoveries
-                    .set(list_group_names(cluster).all(|name| cluster.get_max_epoch(&name) == 0));
+                // The model lacks the epochs of the commands that a scenario runs itself.
+                let is_recovered = |name| cluster.get_max_epoch(&name) > 0 || find_epoch(cluster, &name) > 0;
+                self.precedes_recoveries.set(!list_group_names(cluster).any(is_recovered));
                 return Ok(());
             }
             Some(Err(FeedError::UpgradeNotFinalized))
