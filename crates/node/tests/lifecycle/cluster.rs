@@ -239,6 +239,8 @@ pub struct Launcher {
     pub node_stores: BTreeMap<u32, Arc<dyn object_store::ObjectStore>>,
     /// Replaces [`Machine::rows`] for the nodes with these IDs.
     pub row_stores: BTreeMap<u32, Arc<dyn tailwater_storage::RowStore>>,
+    /// The zones of the nodes with these IDs. The others have none.
+    pub zones: BTreeMap<u32, &'static str>,
     pub store_url: &'static str,
     pub store_endpoint: Option<&'static str>,
     start_time: Instant,
@@ -255,7 +257,7 @@ impl Launcher {
         let format_address = |id| format!("{}{id}", self.address_prefix);
         let config = NodeConfig {
             node_id: NodeId(id),
-            zone: String::new(),
+            zone: self.zones.get(&id).copied().unwrap_or_default().into(),
             address: address.into(),
             client_url: format!("http://{address}"),
             seeds: (1..=self.seed_count).map(format_address).collect(),
@@ -395,6 +397,7 @@ pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
             object_store: Arc::default(),
             node_stores: BTreeMap::new(),
             row_stores: BTreeMap::new(),
+            zones: BTreeMap::new(),
             store_url: "s3://bucket",
             store_endpoint: None,
             start_time: Instant::now(),

@@ -3,15 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_testkit::FaultyStore;
+use tailwater_tiering::Ownership;
 use tokio::time::{sleep, timeout};
 
 use super::{get_stream_info, try_recovery};
 use crate::build_name;
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::identity::snapshot_to_new_machine;
-use crate::ownership::create_tiered_cluster;
 use crate::ownership::undetected::{append_text, find_leader_index};
+use crate::ownership::{create_tiered_cluster, start_copy_during_pause, wait_for_ownership};
 use crate::store_binding::connect_faulty_store;
 
 struct Voter {
@@ -188,4 +191,63 @@ fn cut_overwritten_append_if_loser_of_claim_is_a_copy() {
 #[should_panic(expected = "an offset has two values")]
 fn cut_overwritten_append_if_claimant_has_published_no_position() {
     assert_overwritten_append_is_cut(true, false);
+}
+
+/// A follower restarts after a drill has published positions, the leader loses its disk, and a claim discards the drill.
+/// With `has_old_position`, the bucket still has a position of a disk that the follower has replaced before the drill.
+fn assert_append_is_kept_after_discarded_drill(has_old_position: bool) {
+    run_test(async |mut launcher| {
+        let (mut machines, mut processes) = create_tiered_cluster(&mut launcher).await;
+        let follower_index = (find_leader_index(&processes).await + 1) % 3;
+        let (follower_id, store) = (follower_index as u32 + 1, launcher.object_store.clone());
+        let cluster_id = processes[0].node.get_descriptor().unwrap().cluster_id;
+        let prefix = format!("{cluster_id}/positions/{follower_id}").into();
+        let old_path = store.list(Some(&prefix)).try_next().await.unwrap().unwrap().location;
+        let old_content = store.get(&old_path).await.unwrap().bytes().await.unwrap();
+        processes.remove(follower_index);
+        machines[follower_index] = Machine::default();
+        processes
+            .insert(follower_index, launcher.start_node(follower_id, &machines[follower_index]).unwrap());
+        sleep(Duration::from_secs(10)).await;
+
+        // A running follower would adopt the drill's position.
+        processes.remove(follower_index);
+        let drill = start_copy_during_pause(&mut launcher, &machines).await;
+        sleep(Duration::from_secs(5)).await;
+        wait_for_ownership(&processes, Ownership::Contested).await;
+        drop(drill);
+        let leader = processes.remove(find_leader_index(&processes).await);
+        let leader_id = leader.node.get_config().node_id.0;
+        if has_old_position {
+            store.put(&old_path, old_content.into()).await.unwrap();
+        }
+        let end = append_text(&leader, "last").await.unwrap();
+        drop(leader);
+
+        // The follower checks the bucket before it hears of a coordinator's heartbeat.
+        launcher.add_faults(|faults| faults.paused_nodes.extend([processes[0].node.get_config().node_id.0]));
+        machines[follower_index].reboot(1);
+        processes.push(launcher.start_node(follower_id, &machines[follower_index]).unwrap());
+        sleep(Duration::from_secs(3)).await;
+        launcher.clear_faults();
+        processes.push(launcher.start_node(leader_id, &Machine::default()).unwrap());
+        sleep(Duration::from_secs(5)).await;
+        processes[0].node.claim_bucket(true).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        try_recovery(&processes[0]).await.unwrap();
+        let tail_offset = get_stream_info(&processes[0], 0).await.tail_offset;
+        assert_eq!(tail_offset, end.offset, "an acknowledged append is cut");
+    });
+}
+
+#[test]
+fn keep_acknowledged_append_after_discarded_drill() {
+    assert_append_is_kept_after_discarded_drill(false);
+}
+
+/// See journal/bugs/discarded-drill-outdates-beside-old-position.md.
+#[test]
+#[should_panic(expected = "an acknowledged append is cut")]
+fn keep_acknowledged_append_after_discarded_drill_beside_position_of_replaced_disk() {
+    assert_append_is_kept_after_discarded_drill(true);
 }

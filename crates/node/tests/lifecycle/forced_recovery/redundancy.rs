@@ -12,8 +12,9 @@ use super::{
     GROUP_COUNT, STREAM_COUNT, get_stream_info, lose_majority, recover_groups, try_recovery,
     wait_until_replicated,
 };
-use crate::cluster::{Launcher, Machine, Process, run_test};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::disk_faults::corrupt_hot_files;
+use crate::identity::snapshot_to_new_machine;
 use crate::ownership::undetected::{append_text, find_leader_index};
 use crate::{check_streams, create_streams};
 
@@ -223,4 +224,40 @@ fn replicate_groups_of_corrupt_sole_survivor() {
             assert_eq!(group_count, 0, "a group stays on one disk; is_corrupt: {is_corrupt}");
         });
     }
+}
+
+/// Node 1 returns on a directory from before some of its groups moved to node 4. Only their zone survives, so each
+/// group keeps one voter, which removes no other replica. See journal/bugs/recovery-waits-for-unused-replica.md.
+#[test]
+#[should_panic(expected = "UnpublishedSurvivor")]
+fn finish_recovery_on_survivor_with_outdated_replica_of_moved_group() {
+    run_test(async |mut launcher| {
+        launcher.zones.extend([(1, "a"), (2, "b"), (3, "c"), (4, "a")]);
+        let (machines, mut processes) = create_untiered_cluster(&mut launcher).await;
+        let (old_machine, new_machine) = (snapshot_to_new_machine(&machines[0]), Machine::default());
+        processes.push(launcher.start_node(4, &new_machine).unwrap());
+        wait_until(async || {
+            let status = processes[0].node.get_cluster_status().await;
+            let holder_count = status.nodes.iter().filter(|node| node.replica_count > 0).count();
+            status.groups_to_move == Some(0) && holder_count == 4
+        })
+        .await;
+        sleep(SETTLE_DURATION).await;
+        drop(processes);
+
+        // Before the recovery, node 4 would answer a vote request with the removal.
+        launcher.add_faults(|faults| faults.cut_links.extend([(1, 4), (4, 1)]));
+        let first = launcher.start_node(1, &old_machine).unwrap();
+        let fourth = launcher.start_node(4, &new_machine).unwrap();
+        sleep(Duration::from_secs(5)).await;
+        let heal_links = async {
+            wait_until(async || count_replicas_of_epoch(&fourth, 1).await > 0).await;
+            launcher.clear_faults();
+        };
+        tokio::join!(try_recovery(&fourth), heal_links).0.unwrap();
+
+        drop(first);
+        old_machine.reboot(1);
+        check_streams(&launcher.start_node(1, &old_machine).unwrap(), STREAM_COUNT).await;
+    });
 }
