@@ -19,6 +19,9 @@ after it has rejoined. With one current log of three, the [keep rule](../kept-en
 | Drop the saved verdicts whenever some lacked position is discarded, and derive them again from the valid ones | It also drops the verdict about a real successor whose position is gone, as the present rule does in fewer cases. The [model](../replica-verdicts.md#model-check) must check it |
 | Save the branch with each verdict, and drop only those of discarded branches | It is exact, but changes the format of the file `outdated` |
 
+A prototype of the first option cleared `saved_successors` in `compare_positions` if that discards some records and keeps others. The test below then kept the append, and the 148 other lifecycle tests of recoveries,
+sole voters and outdated directories passed. It is not applied: a wrongly dropped verdict would let an outdated disk vote, and neither the model nor the simulator has checked it.
+
 The simulated operator should then recover whenever status advises it. Today it does so only for a superseded cluster or a lost claim.
 
 **Test.** `keep_acknowledged_append_after_discarded_drill_beside_position_of_replaced_disk` in `crates/node/tests/lifecycle/forced_recovery/lost_claims.rs` is expected to fail. It puts the old position back itself, whereas

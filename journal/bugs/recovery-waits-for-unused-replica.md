@@ -21,7 +21,7 @@ let has_unlisted_successor = move || match disk.read_file(OUTDATED_PATH) {
 self.node.environment.executor.run(Priority::Checkpoint, has_unlisted_successor).await
 ```
 
-The seed passes with that. Of 400 seeds each of `forced-recovery` and `survivor-copy`, two failed with it and one without, all in [another refusal](simulated-operator-waits-for-corrupt-survivor.md).
+The seed and the test below pass with that, and so do the other lifecycle tests of recoveries, sole voters and outdated directories. Of 400 seeds each of `forced-recovery` and `survivor-copy`, two failed with it and one without, all in [another refusal](simulated-operator-waits-for-corrupt-survivor.md).
 It is not applied, because it decides when a survivor may be restarted, and there was no time for the simulator's whole suite or an independent test.
 
 **Test.** `finish_recovery_on_survivor_with_outdated_replica_of_moved_group` in `crates/node/tests/lifecycle/forced_recovery/redundancy.rs` is expected to fail.
