@@ -1105,7 +1105,7 @@ Six independent testers (models), who wrote none of these changes, judged them f
 
 ## After d1f6065f
 
-Each of the first two tables is from an independent tester (a model), who wrote none of these changes and judged them from their diffs. A verdict describes the commit that it names. Tests that were only added are omitted.
+Each table of verdicts is from another independent tester (a model), who wrote none of these changes. The first two judged them from their diffs. A verdict describes the commit that it names. Tests that were only added are omitted.
 
 ### Losses and wrong answers
 
@@ -1168,3 +1168,36 @@ Each of the first two tables is from an independent tester (a model), who wrote 
 
 **Documents.** A stop may take `http.shutdown_delay` plus 16 s instead of 10 s (cafa1c61). A tail may wait 15 s for its first answer instead of about 2 s (c9d9dd64).
 The example's disk grows from 22 to 28 GB (f6cce84b). No guarantee about data has changed.
+
+### The last commits
+
+The verdicts are from a third independent tester (a model), who wrote none of these changes. Only that on 982d7f83 rests on runs, and the others on the code. Tests that were only added are omitted.
+
+| Commit | Test or document | Change | Verdict |
+|---|---|---|---|
+| 982d7f83 | `stop_and_keep_corrupt_rows_of_only_replica` | It undoes the corruption only in tables that the stopped node has not changed | As strict. The old form was wrong: it corrupted the repaired tables again, so the next start repaired them and executed itself again during the read. Under load it failed 78 of 90 runs, each with that repair in the log, and the new form none of 90. The refusal and the comparison of all bytes are unchanged, so a table that the node has spoiled still fails it. The refusal's words "it was left unchanged" are inexact after such a repair |
+| 754e0829 | `share_long_cycles_under_pressure_at_any_level` | Replaced by two tests of intervals | As strict. The old form was right for its design, but the function that it tested is gone. The threshold of pressure is kept, the intervals are compared exactly, and two start times must still give one end. A client's interval is 0.75 cycles instead of 0.5, by design |
+| 754e0829 | `merge_the_messages_of_all_workers_while_the_node_is_busy` | It sleeps for 1.5 cycles instead of 0.5 before its last writes; one call is renamed | The same assertions, with **a longer limit,** which is the design's cost: a link to a silent peer is due only then. The old form was not wrong before. Its receiver never sends, so no test shows that a real packet gives a link its turn; the unit tests call `record_arrival` themselves |
+| 9e63a60c | `shed_leaderships_only_for_own_cpu_time_while_a_zone_is_down` | Its inputs are queue delays instead of cycles. The node that must keep its weight has 5 ms instead of 8 ms, and a new one with 8 ms must shed | As strict. The old form was not wrong, but measured another quantity. 5 ms is the highest delay measured on healthy nodes, and that case still fails without the lower bound of 4 ms. The new case allows 30 s, although the real stall came after 12 s. No test shows that the shards' queue delays reach the controller, as none did for the cycle |
+| debf2f77 | `treat_an_unauthorized_token_alike_on_active_and_idle_streams` | The longest backlog lasts 25 s instead of 20 s | As strict: it still exceeds the timeout, now 20 s, by 5 s. **It covers less of its purpose,** because it compares only the body and the wait. The refusal now has a variable `Retry-After`, and can come after 1.8 s. By the code, neither depends on the stream's state |
+| debf2f77 | The other tests of the token queue | Their router has 64 MiB instead of 1 MiB | As strict. None of them depends on that budget's limit |
+| debf2f77, f318ca5a | `docs/http-api.md` | A tail waits for up to 20 s instead of 15 s, or gets 503 with a `Retry-After` of up to 40 s | **Weaker for the delay** of a reader after a mass reconnection, and the page says so. No guarantee about data has changed |
+| 528be70e | `docs/producers.md` | A read beside a stopped event loop also sends the barrier at once. Producers that are not cancelled retry | Stronger. No existing test has changed |
+| 46a27a0f, 42b465e2 | None | The first adds a test, and the second has none | No existing test has changed |
+| 9ace60f2 | `docs/backups.md` | It lists more cases in which a resumed memory snapshot loses bytes | Weaker in its words, but the old text overstated the fix. The cases are those that the verdict on e6f80461 names |
+| 1bece3b2 | The router's tests in `watches.rs` | Their stream's TTL is 3,600 s instead of 1 s | **Weaker.** The TTL had to rise, because a watch now ends at once below 120 s. But `wait_for_an_append_or_the_loss_of_the_subscription` expects no message for 10 s, which showed that an unauthorized watch renews no TTL. A renewal would now be due only after 180 s. With a TTL of 120 s it would be due after 6 s, and the test would also cover the limit |
+| c710b84f | `tls_reconnections.py` | The deleted script returns as a test that must pass | As strict: only its docstring and import path differ, and it exits with 1 if the bug shows. CI does not run it |
+
+### What followed these verdicts
+
+| Objection | Since then |
+|---|---|
+| ea0a100f hides a repeated `POST` | 2b7215db fails a page that requests a step twice. Its author saw 0 of 2,000 simulated conversations differ, and 28 of 100 without the client's deduplication |
+| ea0a100f's promise about reloads is not kept | [Fixed](bugs/reload-stops-at-previous-response.md) in 2b7215db. The manual has a new limit for approvals |
+| f3554ef6 fails running producers | [Fixed](bugs/unrelated-cancellation-fails-producer.md) in 528be70e |
+| 408f10ad's promise is not kept just after a restore | [Fixed](bugs/fenced-retry-just-after-restore.md) in 46a27a0f |
+| e6f80461 overstates its fix | 9ace60f2 lists the exceptions, which stay open |
+| f640d60e leaves no test on a real process | c710b84f restores it, outside CI |
+| 1bece3b2 no longer shows that a watch renews no TTL | fe1ae27c sets that TTL to 120 s |
+
+The other objections stand, among them the milder load generator and the higher limit on refusals.
