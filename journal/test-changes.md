@@ -1187,6 +1187,14 @@ The verdicts are from a third independent tester (a model), who wrote none of th
 | 9ace60f2 | `docs/backups.md` | It lists more cases in which a resumed memory snapshot loses bytes | Weaker in its words, but the old text overstated the fix. The cases are those that the verdict on e6f80461 names |
 | 1bece3b2 | The router's tests in `watches.rs` | Their stream's TTL is 3,600 s instead of 1 s | **Weaker.** The TTL had to rise, because a watch now ends at once below 120 s. But `wait_for_an_append_or_the_loss_of_the_subscription` expects no message for 10 s, which showed that an unauthorized watch renews no TTL. A renewal would now be due only after 180 s. With a TTL of 120 s it would be due after 6 s, and the test would also cover the limit |
 | c710b84f | `tls_reconnections.py` | The deleted script returns as a test that must pass | As strict: only its docstring and import path differ, and it exits with 1 if the bug shows. CI does not run it |
+| fe1ae27c | The router's tests in `watches.rs` | The TTL is 120 s | As strict as before 1bece3b2: a renewal would be due after 6 s of the 10 s. It also covers the limit |
+| 7124c7db | The simulator's check of a feed's gaps | A feed needs no gap if a node's term shows a recovery when its creation ends | Slightly weaker, and the old form was wrong: a feed that is created after a recovery has lost nothing, and the model lacked the epochs of a scenario's own commands. Like the existing exception, it applies to all groups once any has a new epoch, and also to a feed whose creation had taken effect earlier. Seeds 0-399 of `feeds-recovery` pass with both forms. The failing seed was not rerun for this verdict, and the exempt seeds were not counted |
+| 84c8eb13 | The lifecycle tests' `Launcher` | Nodes can have zones | As strict; the default is still none. Each of the two new expected failures names its bug's message, and only the first has a control |
+| 2b7215db | `conversation.js`, the route | It fails if one page requests a step twice | Stricter. It restores the check that ea0a100f had lost, and applies it also to conversations with reloads |
+| 2b7215db | `loadPage` in `reloads.test.js` | It takes callbacks | As strict. The existing callers pass none |
+| 2b7215db | `docs/ai-sdk.md` | The step after an approval can also run twice after a reload | Weaker in its words: it adds a limit that the page had omitted |
+| 4eb6d1b6 | `peak.sh wait-restart` | It waits for the stop of a zone's first node only, and then until all are ready | As strict, and the old form was wrong: it could miss a stop and then wait forever. It assumes that the zone's nodes stop together. One that stopped later than the first had restarted would overlap the next zone, which is a harsher fault |
+| fc09350b | None | The hash of denied streams is keyed | No existing test has changed, and none is added |
 
 ### What followed these verdicts
 

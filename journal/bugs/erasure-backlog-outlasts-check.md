@@ -12,3 +12,10 @@ Swarm seed 12025324 at 3726fb31 looks alike: its node still uploads several obje
 Swarm seed 51018289 at eca25166 has this cause, and had [a second one](lagging-followers-stop-uploads.md). Its 6,328 bytes for rewrites hold about two objects, and its store takes up to 428 ms, which allows
 3.5 rewrites a second. The group uploads five objects a second, and most need two rewrites. The clients also ran for 88 s after the recovery, until the simulated operators had finished. With a longer
 limit, the run makes 686 rewrites, converges after about 200 s, and passes every check.
+
+Swarm seed 72025092 at b5165cea has the same cause (`cargo run --profile sim -p tailwater-sim -- 72025092`). It fails with "group 0 has not converged", because the leader still commits rewrites and deletions
+when the check ends. It has 1,357 bytes for rewrites, a retention of 2.5 s, and a store that takes up to 411 ms. The store gets about eight PUTs a second under load, and 3.3 afterwards. The clients ran until
+second 149, 88 s after a `cluster recover`. With a limit of 1,200 s, the run ends at second 302 instead of failing at 269, and passes every check. It also fails at c710b84f. That rate of rewrites is like the one at
+eca25166, so nothing points to a commit after d1f6065f. It was not bisected, because 04b3fc40 changed the random draws.
+
+It was the only failure in seeds 72000000-72025999: 5,000 at 982d7f83, 15,000 at c710b84f and 6,000 at b5165cea.
