@@ -111,6 +111,17 @@ The cost is that neither role can use the other's idle time. A cluster of a few 
 
 0e34e6e4 splits the roles. The long cycles that lost are in 61ca79ea, and the symmetric layout remains for small clusters.
 
+By itself, 754e0829 changes nothing on three nodes over loopback. These are three alternating runs against its parent:
+
+| Scenario | Parent | 754e0829 |
+|---|---|---|
+| `chat-30000`, p99 (ms) | 9.7, 9.0, 9.0 | 8.9, 8.8, 9.0 |
+| `chat-65000` | 13.4, 11.1, 11.5 | 11.4, 12.1, 11.3 |
+| `chat-100000` | 14.6, 11.9, 13.9 | 12.4, 13.6, 12.7 |
+| `routed-340000`, stored appends/s | 215,000, 242,000, 232,000 | 237,000, 201,000, 233,000 |
+
+[The peak of release 0.4](peak-of-release-0.4.md) has the answers to questions 2 and 3.
+
 ## Wrong guesses
 
 - The first model counted only waits for batches, and promised 16 ms for turns. It left out that each further wake-up makes all others slower.

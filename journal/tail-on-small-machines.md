@@ -144,6 +144,8 @@ on the leader, about 10 in the client's batch (estimate), and the rest in the ne
 
 ## Next
 
+[Peers take turns](peer-turns.md) and [the peak of release 0.4](peak-of-release-0.4.md) continue this. Items 2 and 3 are done.
+
 1. Run the same on dedicated cores, to separate the design's tail from the hosts'. Try a profile-guided build.
 2. History reads wait for seconds, and about 1% get a 503. The guess is the queue of new tokens, while an ejected node's 42,000 tails reconnect. An ejection could leave idle tails where they are.
 3. A moved group's appends pass through its former leader, which is slow, until the client polls the route map. A batch's result [now names the new leader](leadership-moves.md).
