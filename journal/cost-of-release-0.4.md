@@ -51,3 +51,81 @@ The saturated rate seemed to have fallen by 13%, but release 0.3's own runs diff
 | | p99 (ms) | 16.5, 29.1, 17.0, 15.2 | 389, 17.8, 12.3, 19.3 |
 
 Routed appends take 7% more CPU time than in release 0.3. The run with 389 ms had the longest wait for the host, but release 0.3 stayed at 29 ms with nearly as much. Large appends and the peak were not timed.
+
+## After the later fixes
+
+Plain release builds of 61ca79ea and 982d7f83 alternated three times, by the method above, with release 0.3's generator. The virtual machine's CPUs waited 0.5, 343 and 1.1 s for the host
+in release 0.3's runs, and 25, 151 and 0.5 s in the others, of about 170 s each. So the host disturbed the second pair, and less so the first run of 982d7f83. CPU time is for each append.
+Later commits, which include changes to readers' admission and to waiting tails, were not timed.
+
+```sh
+BENCHMARK_PROGRAM=BUILD/tailwater BENCHMARK_GENERATOR=OLD_BUILD/tailwater scripts/benchmark.sh chat-2000 http1-30000 chat-65000 \
+  chat-100000 routed-100000 routed-340000 viral-20000 kill-30000 pause-30000 idle
+```
+
+| Scenario | Figure | 61ca79ea | 982d7f83 | Ratio of medians |
+|---|---|---|---|---|
+| `chat-2000` | p50 (ms) | 1.1, 6.8, 1.1 | 1.2, 1.4, 1.2 | 1.09 |
+| | p99 (ms) | 1.7, 21.2, 1.7 | 1.8, 9.0, 1.8 | 1.06 |
+| | p99.9 (ms) | 4.2, 28.4, 3.3 | 3.2, 11.8, 3.1 | 0.76 |
+| | CPU (µs) | 789.4, 970.5, 795.6 | 835.2, 939.5, 855.5 | 1.08 |
+| `http1-30000` | p50 (ms) | 4.6, 9.2, 4.4 | 4.5, 11.6, 4.6 | 1.00 |
+| | p99 (ms) | 13.3, 77.8, 7.8 | 9.0, 28.8, 8.4 | 0.68 |
+| | p99.9 (ms) | 23.3, 177, 11.5 | 14.7, 38.9, 11.0 | 0.63 |
+| | CPU (µs) | 112.0, 119.6, 106.2 | 116.7, 129.7, 115.7 | 1.04 |
+| `chat-65000` | p50 (ms) | 5.6, 7.4, 5.9 | 5.9, 6.0, 5.6 | 1.00 |
+| | p99 (ms) | 11.1, 110, 11.0 | 11.7, 13.1, 10.6 | 1.05 |
+| | p99.9 (ms) | 16.1, 182, 14.0 | 15.9, 16.6, 13.6 | 0.99 |
+| | CPU (µs) | 54.1, 62.0, 56.5 | 60.2, 61.7, 54.9 | 1.07 |
+| `chat-100000` | p50 (ms) | 5.8, 11.5, 6.1 | 6.4, 6.8, 6.0 | 1.05 |
+| | p99 (ms) | 10.4, 27.6, 11.4 | 12.2, 17.5, 12.6 | **1.11** |
+| | p99.9 (ms) | 13.9, 39.4, 14.8 | 17.5, 27.5, 17.7 | **1.20** |
+| | CPU (µs) | 39.4, 45.1, 42.0 | 43.0, 46.3, 40.7 | 1.02 |
+| `routed-100000` | p50 (ms) | 4.6, 5.7, 4.9 | 4.9, 6.9, 4.7 | 1.00 |
+| | p99 (ms) | 7.7, 13.2, 9.7 | 8.8, 16.8, 8.0 | 0.91 |
+| | p99.9 (ms) | 11.1, 17.4, 13.7 | 12.2, 22.1, 11.0 | 0.89 |
+| | CPU (µs) | 37.5, 43.9, 40.7 | 41.2, 45.6, 37.9 | 1.01 |
+| `routed-340000` | Stored (thousands/s) | 289, 138, 216 | 240, 204, 257 | 1.11 |
+| | CPU (µs) | 20.1, 37.3, 26.1 | 23.8, 27.1, 22.1 | 0.91 |
+| | Peak resident MiB | 534, 497, 541 | 559, 551, 555 | 1.04 |
+| | Unacknowledged at the end (thousands) | 53, 2,585, 1,343 | 807, 1,695, 484 |  |
+| | Retries | 0, 53,833, 839 | 0, 17,532, 3,553 |  |
+| | `late_delivery` violations | 2, 372, 173 | 820, 440, 546 |  |
+| `viral-20000` | The viral stream's p50 (ms) | 10.4, 14.0, 11.2 | 11.8, 14.4, 10.3 | 1.05 |
+| | The viral stream's p99 (ms) | 23.7, 41.0, 29.6 | 35.6, 35.3, 25.2 | **1.19** |
+| | The viral stream's p99.9 (ms) | 42.5, 58.9, 42.0 | 55.0, 42.5, 35.3 | 1.00 |
+| | The chat's p50 (ms) | 6.6, 8.1, 6.7 | 7.0, 8.6, 6.6 | 1.04 |
+| | The chat's p99 (ms) | 12.4, 23.0, 12.9 | 20.5, 18.7, 12.7 | **1.45** |
+| | The chat's p99.9 (ms) | 14.9, 31.4, 15.7 | 28.8, 23.4, 15.6 | **1.49** |
+| | CPU (µs) | 183.8, 199.9, 195.3 | 198.2, 217.4, 186.7 | 1.01 |
+| `kill-30000` | Longest write pause (ms) | 60, 71, 73 | 49, 34, 41 | 0.58 |
+| | p99 (ms) | 8.8, 33.5, 9.8 | 13.0, 9.2, 9.2 | 0.94 |
+| `pause-30000` | Longest write pause (ms) | 781, 793, 774 | 761, 745, 774 | 0.97 |
+| | p99 (ms) | 578, 598, 586 | 565, 553, 561 | 0.96 |
+| `idle` | Cores for each node | 0.047, 0.066, 0.060 | 0.076, 0.047, 0.059 | 0.98 |
+| | Resident MiB of the median node | 111, 112, 111 | 119, 119, 121 | 1.07 |
+
+The tails of `chat-100000` and `viral-20000` **miss the 10%** in the median, although their ranges overlap release 0.3's. In the one quiet pair, the third, `viral-20000` is no slower, so the host
+is the likely cause. The p99 of `chat-100000` is 11% higher in that pair too, so this cost may be real. Its cause was not investigated.
+
+Below saturation, the median CPU time is 1-8% higher. An idle node holds 8 MiB more, and writes resume sooner after a kill in every run. The overload's rate varies too much to show a difference.
+The only violations were `late_delivery` in the overload, where 982d7f83 had more of them in every run.
+
+## Beside the first version
+
+The [baseline](baseline.md), 5e9ff2e, built without `--locked`, alternated three times with 982d7f83 on another such machine. The script and the generator of 982d7f83 drove both.
+The CPUs waited at most 0.2 s for the host in each run. No run had a violation or a retry.
+
+```sh
+BENCHMARK_PROGRAM=BUILD/tailwater BENCHMARK_GENERATOR=NEW_BUILD/tailwater scripts/benchmark.sh chat-30000 chat-100000
+```
+
+| Scenario | Version | p50 (ms) | p99 (ms) | p99.9 (ms) | CPU (µs) | Peak resident MiB |
+|---|---|---|---|---|---|---|
+| `chat-30000` | First | 1.5, 1.6, 1.7 | 11.4, 4.4, 5.1 | 42.8, 7.4, 7.6 | 155, 154, 159 | 235, 219, 237 |
+| | 982d7f83 | 5.1, 5.2, 5.3 | 8.6, 8.6, 8.8 | 11.4, 11.2, 11.6 | 93.6, 95.3, 93.9 | 243, 253, 254 |
+| `chat-100000` | First | 12.6, 5.3, 26.8 | 131, 103, 352 | 229, 152, 799 | 56.5, 58.0, 57.6 | 331, 317, 338 |
+| | 982d7f83 | 6.0, 6.3, 6.5 | 11.5, 13.4, 14.1 | 16.1, 18.6, 19.8 | 41.5, 43.4, 44.2 | 331, 323, 321 |
+
+At 100,000/s, the median p99 is a tenth of the first version's, with 25% less CPU time. At 30,000/s, the first version still has the lower latency, for 65% more CPU time,
+because a busy worker now [waits to form batches](worker-pacing.md).
