@@ -25,6 +25,8 @@ impl ClusterVersion {
     pub const RELEASE_0_4: Self = Self(7);
     /// The later additions of release 0.4, which its first builds lack. `docs/upgrades.md` lists them.
     pub const RELEASE_0_4_FINAL: Self = Self(8);
+    /// The additions of release 0.4 for repairs and outages. `docs/upgrades.md` lists them.
+    pub const RELEASE_0_4_REPAIRS: Self = Self(9);
 }
 
 impl Default for ClusterVersion {
@@ -51,7 +53,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// The range of this build.
     pub const SUPPORTED: Self =
-        Self { oldest: ClusterVersion::FIRST_GATED, newest: ClusterVersion::RELEASE_0_4_FINAL };
+        Self { oldest: ClusterVersion::FIRST_GATED, newest: ClusterVersion::RELEASE_0_4_REPAIRS };
 
     /// Returns whether `version` is in the range.
     pub fn contains(self, version: ClusterVersion) -> bool {
