@@ -3,8 +3,8 @@
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tailwater_replica_store::StagedSnapshot;
-use tailwater_replication::{Cancellation, StoredReadFailure};
-use tailwater_tiering::{StoredReadError, StoredReader};
+use tailwater_replication::{Cancellation, StoredJobId, StoredReadFailure};
+use tailwater_tiering::{ColdWaitReporter, StoredReadError, StoredReader};
 use tailwater_types::{GroupId, LogIndex, NodeId, Priority};
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -37,30 +37,34 @@ impl ReadJob {
         monitor: &DiskMonitor,
         reader: &StoredReader,
     ) -> Result<(), NodeError> {
+        let build_reporter = |group, job_id: StoredJobId| {
+            ColdWaitReporter::new(move || {
+                workers.send_job_result(workers.get_owner(group), JobResult::ColdWait(job_id))
+            })
+        };
         let (group, result) = match self {
             Self::Read(group, read, mut ticket) => {
-                let (destination, notice) = ticket.build_cold_page_notice();
-                let report_cold_page = || workers.send_message(destination, notice);
-                let read =
-                    reader.read_stored_bytes(group, read, ticket.get_request_context(), report_cold_page);
+                let reporter = build_reporter(group, ticket.get_job_id());
+                let read = reader.read_stored_bytes(group, read, ticket.get_request_context(), reporter);
                 let result = run_until_cancelled(read, Some(&mut ticket.cancellation)).await;
                 (group, JobResult::Read(ticket, check_read_result(monitor, group, result)?))
             }
-            Self::FindReceipt(group, query, ticket) => {
-                let result = reader.find_receipt(group, query).await;
+            Self::FindReceipt(group, query, mut ticket) => {
+                let reporter = build_reporter(group, ticket.get_job_id());
+                let search = reader.find_receipt(group, query, reporter);
+                let result = run_until_cancelled(search, Some(&mut ticket.cancellation)).await;
                 (group, JobResult::Receipt(ticket, check_read_result(monitor, group, result)?))
             }
-            Self::LookUpArchive(ticket) => {
-                let (group, result) = (
-                    ticket.group,
-                    reader
-                        .look_up_name(ticket.group, &ticket.name, ticket.min_version, ticket.client_id)
-                        .await,
-                );
+            Self::LookUpArchive(mut ticket) => {
+                let (group, reporter) = (ticket.group, build_reporter(ticket.group, ticket.get_job_id()));
+                let lookup =
+                    reader.look_up_name(group, &ticket.name, ticket.min_version, ticket.client_id, reporter);
+                let result = run_until_cancelled(lookup, Some(&mut ticket.cancellation)).await;
                 (group, JobResult::Lookup(ticket, check_read_result(monitor, group, result)?))
             }
             Self::QueryArchive(group, view, query, mut ticket) => {
-                let query = reader.run_query_with_archive(group, view, query);
+                let reporter = build_reporter(group, ticket.get_job_id());
+                let query = reader.run_query_with_archive(group, view, query, reporter);
                 let result = run_until_cancelled(query, ticket.cancellation.as_mut()).await;
                 match check_read_result(monitor, group, result)? {
                     Ok(answer) => (group, JobResult::Query(ticket, Some(answer))),

@@ -8,7 +8,8 @@ use tailwater_placement::ClusterMap;
 use tailwater_replica_store::StagedSnapshot;
 use tailwater_replication::{
     DependentCounts, ForcedEpoch, GroupCapture, GroupStatus, LookupTicket, QueryTicket, ReadTicket,
-    ReceiptTicket, ReplicaReport, ShardHealth, ShardStats, StoredReadFailure, UncommittedPage, ZoneMap,
+    ReceiptTicket, ReplicaReport, ShardHealth, ShardStats, StoredJobId, StoredReadFailure, UncommittedPage,
+    ZoneMap,
 };
 use tailwater_router::RouterStats;
 use tailwater_streams::archive::ArchiveLookup;
@@ -98,5 +99,7 @@ pub enum JobResult {
     Query(QueryTicket, Option<Answer>),
     QueryFailed(QueryTicket, StoredReadFailure),
     Lookup(LookupTicket, Result<ArchiveLookup, StoredReadFailure>),
+    /// The job is about to wait for the object store. Its result follows.
+    ColdWait(StoredJobId),
     Snapshot(GroupId, Option<StagedSnapshot>),
 }

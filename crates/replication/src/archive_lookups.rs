@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tailwater_budget::{Budget, Reservation};
 use tailwater_streams::Command;
 use tailwater_streams::archive::{ArchiveCommand, ArchiveLookup, ArchiveVersion};
-use tailwater_types::limits::SMALL_BODY_BYTES;
+use tailwater_types::limits::{REQUEST_TIMEOUT, SMALL_BODY_BYTES};
 use tailwater_types::{ClientId, GroupId, LogIndex, Reply, StreamName, Term, Unavailability};
 
 use crate::group::{Context, Group};
@@ -19,15 +20,15 @@ use crate::proposal_backlog::WaitingProposal;
 use crate::proposals::ProposedWrite;
 use crate::queries::PendingQuery;
 use crate::reads::PendingRead;
-use crate::{Job, Shard, ShardConfig, StoredReadFailure};
+use crate::stored_requests::{CancellationGuard, Charge, JobKey, Pool, Work};
+use crate::{Cancellation, Job, Shard, ShardConfig, StoredJobId, StoredReadFailure};
 
 /// Charged for each request in addition to its parts with a variable length.
 const OVERHEAD_BYTES: usize = 1024;
-/// The requests of a shard may hold its unsaved budget divided by this.
-const SHARD_BUDGET_DIVISOR: usize = 6;
-/// One name, or all large writes, may use that share divided by this. The rest is for creations, whose lookups need no
-/// object and so never wait long.
-const PARTIAL_BUDGET_DIVISOR: usize = 2;
+/// The requests for one name may use the capacity of [`Pool::Lookups`] divided by this.
+const NAME_BUDGET_DIVISOR: usize = 2;
+/// The page size limit of a read whose lookup waits for the object store. Its router reserves that much meanwhile.
+const COLD_PAGE_BYTES: u32 = 32 << 10;
 /// The records that requests hold after their lookup may take the unsaved budget divided by this.
 const RECORD_BUDGET_DIVISOR: usize = 3;
 
@@ -69,45 +70,88 @@ impl LookupRequest {
         }
     }
 
-    fn count_bytes(&self, name: &StreamName) -> usize {
+    /// A write does not keep its deadline. Its router cancels it instead.
+    fn get_deadline(&self, now: Duration) -> Duration {
         match self {
-            Self::Write(write) => count_write_bytes(write),
-            Self::Read(_) | Self::Query(_) => OVERHEAD_BYTES + name.as_str().len(),
+            Self::Read(read) => read.deadline,
+            Self::Query(query) => query.deadline,
+            Self::Write(_) => now + REQUEST_TIMEOUT,
         }
+    }
+
+    fn compute_charge(&self, name: &StreamName) -> Charge {
+        match self {
+            Self::Write(write) => compute_write_charge(write),
+            Self::Read(_) | Self::Query(_) => {
+                Charge { pool: Pool::Lookups, size: OVERHEAD_BYTES + name.as_str().len() }
+            }
+        }
+    }
+
+    /// The gateway repeats a bulk write that is refused as overloaded. That would delay other bulk writes for as long
+    /// as the object store is slow.
+    fn build_cold_refusal(&self) -> Reply {
+        Reply::Refused(match self {
+            Self::Write(write) if compute_write_charge(write).pool == Pool::BulkLookups => {
+                Unavailability::ColdReadsOverloaded
+            }
+            _ => Unavailability::GroupOverloaded,
+        })
+    }
+
+    /// Returns false if the cold pool is full.
+    fn try_begin_cold_wait(&mut self, context: &mut Context) -> bool {
+        let page_bytes = match self {
+            Self::Read(read) => read.limit_page_bytes(COLD_PAGE_BYTES),
+            Self::Query(_) | Self::Write(_) => 0,
+        };
+        context.try_move_to_cold_pool(self.get_requester(), page_bytes as usize)
     }
 }
 
-fn count_write_bytes(write: &ProposedWrite) -> usize {
-    OVERHEAD_BYTES + write.command.operation.count_variable_bytes(&write.command.name)
+/// Also applies while `write` waits for a permit after its lookup.
+pub(crate) fn compute_write_charge(write: &ProposedWrite) -> Charge {
+    let size = OVERHEAD_BYTES + write.command.operation.count_variable_bytes(&write.command.name);
+    Charge { pool: if size > SMALL_BODY_BYTES { Pool::BulkLookups } else { Pool::Lookups }, size }
 }
 
-#[derive(Debug, Default)]
+type LookupKey = (GroupId, StreamName);
+
+/// The number distinguishes a lookup from the cancelled ones of its name.
+#[derive(Debug, Clone)]
+pub(crate) struct LookupId {
+    key: LookupKey,
+    number: u64,
+}
+
+#[derive(Debug)]
 struct RunningLookup {
-    /// Each with the term in which it was accepted.
+    number: u64,
+    /// Each with the term in which it was accepted. Never empty.
     requests: Vec<(Option<Term>, LookupRequest)>,
     byte_count: usize,
+    /// Whether the job waits for the object store.
+    is_cold: bool,
+    _guard: CancellationGuard,
 }
 
 /// A shard's running lookups.
 pub(crate) struct ArchiveLookups {
-    lookups: BTreeMap<(GroupId, StreamName), RunningLookup>,
-    /// Includes the writes that wait for a permit after their lookup.
-    byte_count: usize,
+    lookups: BTreeMap<LookupKey, RunningLookup>,
+    last_number: u64,
     record_budget: Budget,
 }
 
 impl ArchiveLookups {
     pub(crate) fn new(config: &ShardConfig) -> Self {
         let record_budget = Budget::new(config.unsaved_budget_bytes / RECORD_BUDGET_DIVISOR);
-        Self { lookups: BTreeMap::new(), byte_count: 0, record_budget }
+        Self { lookups: BTreeMap::new(), last_number: 0, record_budget }
     }
 
-    pub(crate) fn charge_write(&mut self, write: &ProposedWrite) {
-        self.byte_count += count_write_bytes(write);
-    }
-
-    pub(crate) fn release_write(&mut self, write: &ProposedWrite) {
-        self.byte_count -= count_write_bytes(write);
+    /// Returns `None` if the lookup is cancelled.
+    fn take_lookup(&mut self, id: &LookupId) -> Option<RunningLookup> {
+        self.lookups.get(&id.key).filter(|lookup| lookup.number == id.number)?;
+        self.lookups.remove(&id.key)
     }
 
     /// A record of a usual size is part of each request's overhead, so larger ones cannot get it refused.
@@ -133,6 +177,16 @@ pub struct LookupTicket {
     pub min_version: ArchiveVersion,
     /// That of the first request. Writes and queries carry none, so they take their turns together.
     pub client_id: ClientId,
+    /// Says when no request waits for the lookup any longer.
+    pub cancellation: Cancellation,
+    number: u64,
+}
+
+impl LookupTicket {
+    /// Returns the argument of [`Shard::begin_cold_wait`].
+    pub fn get_job_id(&self) -> StoredJobId {
+        StoredJobId(JobKey::Lookup(LookupId { key: (self.group, self.name.clone()), number: self.number }))
+    }
 }
 
 impl Group {
@@ -143,35 +197,42 @@ impl Group {
     pub(crate) fn wait_for_lookup(
         &mut self,
         name: StreamName,
-        request: LookupRequest,
+        mut request: LookupRequest,
         context: &mut Context,
     ) {
-        let (requester, byte_count) = (request.get_requester(), request.count_bytes(&name));
-        let (key, state) = ((self.id, name.clone()), &mut context.archive_lookups);
-        let budget_bytes = context.config.unsaved_budget_bytes / SHARD_BUDGET_DIVISOR;
-        let partial_bytes = match byte_count > SMALL_BODY_BYTES {
-            true => state.byte_count,
-            false => state.lookups.get(&key).map_or(0, |lookup| lookup.byte_count),
-        };
-        if state.byte_count > budget_bytes || partial_bytes > budget_bytes / PARTIAL_BUDGET_DIVISOR {
+        let (requester, charge) = (request.get_requester(), request.compute_charge(&name));
+        let key = (self.id, name.clone());
+        let (name_bytes, is_cold) = context
+            .archive_lookups
+            .lookups
+            .get(&key)
+            .map_or((0, false), |lookup| (lookup.byte_count, lookup.is_cold));
+        if context.is_pool_full(charge.pool, is_cold)
+            || name_bytes > Pool::Lookups.get_capacity(&context.config) / NAME_BUDGET_DIVISOR
+        {
             self.record_delayed_requests(&[name], false, context);
-            return context.send_reply(requester, Reply::Refused(Unavailability::GroupOverloaded));
+            let local_refusal = Reply::Refused(Unavailability::GroupOverloaded);
+            return context
+                .send_reply(requester, if is_cold { request.build_cold_refusal() } else { local_refusal });
         }
-        let lookup = state.lookups.entry(key).or_default();
-        if lookup.requests.is_empty() {
+        let deadline = request.get_deadline(context.now);
+        context.begin_stored_request(requester, self.id, deadline, charge, Work::Lookup(name.clone()));
+        if is_cold {
+            request.try_begin_cold_wait(context);
+        }
+        let ArchiveLookups { lookups, last_number, .. } = &mut context.archive_lookups;
+        let lookup = lookups.entry(key).or_insert_with(|| {
             let min_version = context.machines.get_header(self.id).find_min_lookup_version();
             let min_version = min_version.expect("only a group with archived streams needs a lookup");
-            context.output.start_job(Job::LookUpArchive(LookupTicket {
-                group: self.id,
-                name,
-                min_version,
-                client_id: request.get_client_id(),
-            }));
-        }
+            *last_number += 1;
+            let (number, client_id) = (*last_number, request.get_client_id());
+            let (cancellation, guard) = Cancellation::create_pair();
+            let ticket = LookupTicket { group: self.id, name, min_version, client_id, cancellation, number };
+            context.output.start_job(Job::LookUpArchive(ticket));
+            RunningLookup { number, requests: Vec::new(), byte_count: 0, is_cold: false, _guard: guard }
+        });
         lookup.requests.push((self.get_led_term(), request));
-        lookup.byte_count += byte_count;
-        state.byte_count += byte_count;
-        context.stored_requests.begin_job(requester, self.id, context.now);
+        lookup.byte_count += charge.size;
     }
 
     /// Notes that the entry at `index` has `command`.
@@ -212,16 +273,60 @@ impl Group {
 }
 
 impl Shard {
+    /// Moves the requests of a lookup to the cold pools, and refuses those that do not fit.
+    pub(crate) fn begin_cold_lookup(&mut self, id: LookupId) {
+        let Some(lookup) = self.context.archive_lookups.take_lookup(&id) else { return };
+        self.refuse_lookup_requests(id.key, RunningLookup { is_cold: true, ..lookup }, |request, context| {
+            (!request.try_begin_cold_wait(context)).then(|| request.build_cold_refusal())
+        });
+    }
+
+    /// Refuses the request of `requester`, which waits for the lookup of `key`.
+    pub(crate) fn leave_lookup(&mut self, key: LookupKey, requester: Requester) {
+        let Some(lookup) = self.context.archive_lookups.lookups.remove(&key) else { return };
+        self.refuse_lookup_requests(key, lookup, |request, _| {
+            (request.get_requester().get_key() == requester)
+                .then_some(Reply::Refused(Unavailability::ColdReadsOverloaded))
+        });
+    }
+
+    /// Answers the requests for which `find_refusal` returns a reply. `lookup` continues if any remains.
+    fn refuse_lookup_requests(
+        &mut self,
+        key: LookupKey,
+        mut lookup: RunningLookup,
+        find_refusal: impl Fn(&mut LookupRequest, &mut Context) -> Option<Reply>,
+    ) {
+        let (context, previous_count) = (&mut self.context, lookup.requests.len());
+        lookup.requests.retain_mut(|(_, request)| {
+            let Some(refusal) = find_refusal(request, context) else { return true };
+            lookup.byte_count -= request.compute_charge(&key.1).size;
+            context.stored_requests.end_request(request.get_requester());
+            context.send_reply(request.get_requester(), refusal);
+            false
+        });
+        if lookup.requests.len() < previous_count
+            && let Some(group) = self.groups.mark_ready(key.0).filter(|group| group.get_led_term().is_some())
+        {
+            group.record_delayed_requests(std::slice::from_ref(&key.1), false, context);
+        }
+        if !lookup.requests.is_empty() {
+            context.archive_lookups.lookups.insert(key, lookup);
+        }
+    }
+
     /// Completes a [`Job::LookUpArchive`].
     pub fn complete_archive_lookup(
         &mut self,
         ticket: LookupTicket,
         result: Result<ArchiveLookup, StoredReadFailure>,
     ) {
-        let (LookupTicket { group, name, .. }, context) = (ticket, &mut self.context);
-        let lookup =
-            context.archive_lookups.lookups.remove(&(group, name.clone())).expect("a job is completed once");
-        context.archive_lookups.byte_count -= lookup.byte_count;
+        let (LookupTicket { group, name, number, .. }, context) = (ticket, &mut self.context);
+        let Some(lookup) =
+            context.archive_lookups.take_lookup(&LookupId { key: (group, name.clone()), number })
+        else {
+            return;
+        };
         let group = self.groups.mark_ready(group).expect("groups are never dropped");
         let result = result.and_then(|mut lookup| {
             context.machines.omit_deleted_record(group.id, &name, &mut lookup);
@@ -232,12 +337,15 @@ impl Shard {
         }
         for (term, request) in lookup.requests {
             let requester = request.get_requester();
-            context.stored_requests.end_job(requester);
+            context.stored_requests.end_request(requester);
             match &result {
                 _ if term != group.get_led_term() => {
                     context.send_reply(requester, group.build_not_leader_reply())
                 }
                 Ok(lookup) => group.continue_request(request, lookup.clone(), context),
+                Err(StoredReadFailure::ColdReadsOverloaded) if !group.can_redirect_request(context) => {
+                    context.send_reply(requester, request.build_cold_refusal());
+                }
                 Err(failure) => {
                     let reply = group.build_lookup_failure_reply(*failure, context);
                     context.send_reply(requester, reply);

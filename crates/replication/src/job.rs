@@ -1,12 +1,15 @@
 //! Blocking work that a shard asks its owner to do.
 
 use tailwater_streams::{ReceiptQuery, RowLoad, StoredRead};
-use tailwater_types::{GroupId, LogIndex, Message, NodeId, Reply, RequestContext, StreamId};
+use tailwater_types::{GroupId, LogIndex, NodeId, RequestContext, StreamId};
 
+use crate::StoredJobId;
 use crate::output::Requester;
 use crate::reads::PendingRead;
+use crate::stored_requests::JobKey;
 
-/// Work for the owner of a shard. Every job with a completion method must be completed once.
+/// Work for the owner of a shard. Every job with a completion method must be completed once. Before one waits for the
+/// object store, the owner calls [`crate::Shard::begin_cold_wait`].
 #[derive(Debug)]
 pub enum Job {
     /// Load rows, then call [`crate::Shard::complete_row_loads`].
@@ -116,9 +119,9 @@ impl ReadTicket {
         self.read.request_context
     }
 
-    /// Returns the [`Reply::ColdPage`] for this read, and its destination.
-    pub fn build_cold_page_notice(&self) -> (NodeId, Message) {
-        self.read.requester.build_message(Reply::ColdPage { page_bytes: self.page_bytes as u32 })
+    /// Returns the argument of [`crate::Shard::begin_cold_wait`].
+    pub fn get_job_id(&self) -> StoredJobId {
+        StoredJobId(JobKey::Request(self.read.requester))
     }
 }
 
@@ -128,4 +131,13 @@ pub struct ReceiptTicket {
     pub(crate) group: GroupId,
     pub(crate) requester: Requester,
     pub(crate) index: LogIndex,
+    /// Says when the search should stop.
+    pub cancellation: crate::Cancellation,
+}
+
+impl ReceiptTicket {
+    /// Returns the argument of [`crate::Shard::begin_cold_wait`].
+    pub fn get_job_id(&self) -> StoredJobId {
+        StoredJobId(JobKey::Request(self.requester))
+    }
 }

@@ -81,5 +81,5 @@ pub use recovery::{
 pub use repair::REPAIR_INTERVAL;
 pub use shard::Shard;
 pub use status::{GroupStatus, LedGroup, ShardStats};
-pub use stored_requests::Cancellation;
+pub use stored_requests::{Cancellation, StoredJobId};
 pub use wal::WalSink;

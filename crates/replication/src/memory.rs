@@ -17,9 +17,6 @@ const UNAPPLIED_BUDGET_DIVISOR: usize = 8;
 const MIN_UNAPPLIED_BUDGET_BYTES: usize = 1 << 20;
 const BULK_PROPOSAL_BUDGET_DIVISOR: usize = 4;
 const MIN_BULK_PROPOSAL_LIMIT_BYTES: usize = 4 << 20;
-const ARCHIVE_LISTING_BUDGET_DIVISOR: usize = 4;
-/// One page asks all groups of a shard at once, each for a few names.
-const MIN_ARCHIVE_LISTING_BUDGET_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct MemoryPressure {
@@ -36,12 +33,6 @@ pub(crate) struct MemoryPressure {
     is_apply_paused: bool,
     /// The estimated size of the entries that wait for row loads or for slow followers.
     unapplied_bytes: usize,
-    /// Memory of the queries and receipt lookups in progress.
-    stored_read_bytes: usize,
-    /// The part of `stored_read_bytes` that receipt lookups hold.
-    receipt_lookup_bytes: usize,
-    /// Memory of the listings that may wait for the object store. Other queries must not wait for those.
-    archive_listing_bytes: usize,
 }
 
 impl MemoryPressure {
@@ -71,12 +62,6 @@ impl MemoryPressure {
         assert_eq!(
             self.unapplied_bytes, expected_unapplied_bytes,
             "unapplied_bytes differs from the replicas' sum"
-        );
-        assert!(
-            self.receipt_lookup_bytes <= self.stored_read_bytes,
-            "receipt_lookup_bytes {} exceeds stored_read_bytes {}",
-            self.receipt_lookup_bytes,
-            self.stored_read_bytes
         );
     }
 }
@@ -115,56 +100,7 @@ impl Context {
     }
 
     pub(crate) fn has_stored_reads(&self) -> bool {
-        self.memory.stored_read_bytes > 0 || self.stored_requests.get_job_count() > 0
-    }
-
-    /// One query is always admitted, whatever its size.
-    pub(crate) fn reserve_read_bytes(&mut self, byte_count: usize) -> bool {
-        let is_admitted = self.memory.stored_read_bytes < self.config.read_budget_bytes.max(1);
-        if is_admitted {
-            self.memory.stored_read_bytes += byte_count;
-        }
-        is_admitted
-    }
-
-    /// Like [`Self::reserve_read_bytes`], but leaves half of the budget to queries.
-    pub(crate) fn reserve_receipt_bytes(&mut self, byte_count: usize) -> bool {
-        let is_admitted = self.memory.receipt_lookup_bytes < (self.config.read_budget_bytes / 2).max(1)
-            && self.reserve_read_bytes(byte_count);
-        if is_admitted {
-            self.memory.receipt_lookup_bytes += byte_count;
-        }
-        is_admitted
-    }
-
-    /// `reads_archive` selects the budget of the listings that may wait for the object store.
-    pub(crate) fn reserve_query_bytes(&mut self, byte_count: usize, reads_archive: bool) -> bool {
-        if !reads_archive {
-            return self.reserve_read_bytes(byte_count);
-        }
-        let budget_bytes = self.config.read_budget_bytes / ARCHIVE_LISTING_BUDGET_DIVISOR;
-        let is_admitted =
-            self.memory.archive_listing_bytes < budget_bytes.max(MIN_ARCHIVE_LISTING_BUDGET_BYTES);
-        if is_admitted {
-            self.memory.archive_listing_bytes += byte_count;
-        }
-        is_admitted
-    }
-
-    pub(crate) fn release_query_bytes(&mut self, byte_count: usize, reads_archive: bool) {
-        match reads_archive {
-            true => self.memory.archive_listing_bytes -= byte_count,
-            false => self.release_read_bytes(byte_count),
-        }
-    }
-
-    pub(crate) fn release_receipt_bytes(&mut self, byte_count: usize) {
-        self.memory.receipt_lookup_bytes -= byte_count;
-        self.release_read_bytes(byte_count);
-    }
-
-    pub(crate) fn release_read_bytes(&mut self, byte_count: usize) {
-        self.memory.stored_read_bytes -= byte_count;
+        !self.stored_requests.is_empty()
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use tailwater_streams::Command;
 
+use crate::archive_lookups::compute_write_charge;
 use crate::group::{Context, Group};
 use crate::proposals::{ProposedWrite, find_revived_name};
 use crate::{Job, ProposalResult};
@@ -24,7 +25,7 @@ impl Group {
     /// Proposes `proposal` once it and all that wait before it have a permit.
     pub(crate) fn queue_proposal(&mut self, proposal: WaitingProposal, context: &mut Context) {
         if let WaitingProposal::Write(write) = &proposal {
-            context.archive_lookups.charge_write(write);
+            context.stored_requests.add_charge(compute_write_charge(write));
         }
         self.leader.backlog.get_or_insert_default().0.push_back(proposal);
         self.drain_backlog(context);
@@ -44,7 +45,7 @@ impl Group {
                     context.output.start_job(Job::ReportProposal { proposal_id, result });
                 }
                 (WaitingProposal::Write(write), _) => {
-                    context.archive_lookups.release_write(&write);
+                    context.stored_requests.remove_charge(compute_write_charge(&write));
                     self.admit_write(write, context);
                 }
             }

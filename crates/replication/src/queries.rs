@@ -14,7 +14,8 @@ use tailwater_types::{
 use crate::archive_lookups::{LookupRequest, SharedLookup};
 use crate::group::{Context, Group};
 use crate::output::Requester;
-use crate::{Cancellation, Job, Shard, ShardConfig, StoredReadFailure};
+use crate::stored_requests::{Charge, JobKey, Pool, Work};
+use crate::{Cancellation, Job, Shard, ShardConfig, StoredJobId, StoredReadFailure};
 
 const MAX_PENDING_QUERY_COUNT: usize = 4096;
 /// Each running query takes at least the read budget divided by this, which bounds their number.
@@ -58,7 +59,7 @@ pub(crate) struct PendingQuery {
     round: u64,
     index: LogIndex,
     arrival_time: Duration,
-    deadline: Duration,
+    pub(crate) deadline: Duration,
     /// Whether the query is known to be large, and waits for its turn.
     is_large: bool,
     /// A listing runs a second time if it shows a stream whose `Stream-Expires-At` is not after this.
@@ -100,7 +101,6 @@ pub struct QueryTicket {
     led_term: Option<Term>,
     requester: Requester,
     reserved_bytes: usize,
-    reads_archive: bool,
     long_scan: Reservation,
     /// Present in the first run of a listing.
     listing: Option<Box<(PendingQuery, FirstDeadline)>>,
@@ -108,7 +108,16 @@ pub struct QueryTicket {
     pub cancellation: Option<Cancellation>,
 }
 
+fn select_pool(reads_archive: bool) -> Pool {
+    if reads_archive { Pool::ArchiveListings } else { Pool::Queries }
+}
+
 impl QueryTicket {
+    /// Returns the argument of [`Shard::begin_cold_wait`].
+    pub fn get_job_id(&self) -> StoredJobId {
+        StoredJobId(JobKey::Request(self.requester))
+    }
+
     /// Returns whether the query's answer is useless.
     pub fn is_cancelled(&self) -> bool {
         self.cancellation.as_ref().is_some_and(Cancellation::is_cancelled)
@@ -191,7 +200,7 @@ impl Group {
         // The plan of a listing is too expensive to discard.
         let lacks_memory = matches!(*pending.query, Query::ListStreams { .. }) && {
             let reads_archive = context.machines.get_header(self.id).find_min_lookup_version().is_some();
-            !context.reserve_query_bytes(0, reads_archive)
+            context.is_pool_full(select_pool(reads_archive), false)
         };
         let is_turn_overdue = pending.is_large && context.now >= pending.arrival_time + MAX_LARGE_QUERY_WAIT;
         if context.now >= pending.deadline || is_turn_overdue || lacks_memory {
@@ -259,7 +268,6 @@ impl Group {
             led_term: self.get_led_term(),
             requester: pending.requester,
             reserved_bytes: 0,
-            reads_archive: query.needs_archive(None),
             long_scan: context.query_limits.long_scan_budget.create_reservation(),
             listing: pending.expiry_time.map(|_| Box::new((pending.clone(), query.get_first_deadline()))),
             cancellation: None,
@@ -267,16 +275,14 @@ impl Group {
         if !pending.is_internal() {
             ticket.reserved_bytes = (pending.query.estimate_answer_bytes() + query.get_byte_count())
                 .max(context.config.read_budget_bytes / MAX_RUNNING_QUERY_COUNT);
-            if !context.reserve_query_bytes(ticket.reserved_bytes, ticket.reads_archive) {
+            let charge = Charge { pool: select_pool(query.needs_archive(None)), size: ticket.reserved_bytes };
+            if context.is_pool_full(charge.pool, false) {
                 return context.send_reply(pending.requester, Reply::Refused(Unavailability::Overloaded));
             }
-            let requests = &mut context.stored_requests;
-            ticket.cancellation = Some(requests.begin_cancellable_job(
-                pending.requester,
-                self.id,
-                context.now,
-                pending.deadline,
-            ));
+            let (cancellation, guard) = Cancellation::create_pair();
+            let work = Work::Job { page_bytes: 0, guard: Some(guard) };
+            context.begin_stored_request(pending.requester, self.id, pending.deadline, charge, work);
+            ticket.cancellation = Some(cancellation);
         }
         context.output.start_job(Job::RunQuery { group: self.id, query, ticket });
     }
@@ -293,8 +299,7 @@ impl Shard {
     /// Completes a [`Job::RunQuery`]. `answer` is absent if the rows could not be read.
     pub fn complete_query(&mut self, ticket: QueryTicket, answer: Option<Answer>) {
         let context = &mut self.context;
-        context.release_query_bytes(ticket.reserved_bytes, ticket.reads_archive);
-        context.stored_requests.end_job(ticket.requester);
+        context.stored_requests.end_request(ticket.requester);
         let group = self.groups.get_mut(ticket.group).expect("groups are never dropped");
         if let Some((pending, first_deadline)) = ticket.listing.map(|listing| *listing)
             && let Some(time) = pending.expiry_time.filter(|&time| first_deadline.is_reached_at(time))
@@ -328,8 +333,7 @@ impl Shard {
 
     /// Completes a [`Job::RunQuery`] that could not read the row archive, was cancelled, or could not begin its long scan.
     pub fn fail_query(&mut self, ticket: QueryTicket, failure: StoredReadFailure) {
-        self.context.release_query_bytes(ticket.reserved_bytes, ticket.reads_archive);
-        self.context.stored_requests.end_job(ticket.requester);
+        self.context.stored_requests.end_request(ticket.requester);
         let group = self.groups.get_mut(ticket.group).expect("groups are never dropped");
         let reply = group.build_lookup_failure_reply(failure, &mut self.context);
         self.context.send_reply(ticket.requester, reply);

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailwater_streams::{Command, GroupTime, ReadPlan, RowMiss, StoredRead};
-use tailwater_types::limits::MAX_STORED_READ_COUNT;
 use tailwater_types::{
     Bytes, GroupId, LogIndex, ReadPage, ReadRequest, ReadStart, Reply, RequestContext, StreamId,
     StreamOffset, TailEvent, Unavailability,
@@ -16,8 +15,9 @@ use crate::archive_lookups::{LookupRequest, SharedLookup};
 use crate::group::{Context, Group};
 use crate::output::Requester;
 use crate::page_window::MIN_PAGE_BYTES;
+use crate::stored_requests::{Charge, Pool, Work};
 use crate::subscriptions::HoldOutcome;
-use crate::{Job, ReadTicket, Shard, StoredReadFailure, TICK_INTERVAL};
+use crate::{Cancellation, Job, ReadTicket, Shard, StoredReadFailure, TICK_INTERVAL};
 
 const MAX_PENDING_READ_COUNT: usize = 16_384;
 /// A read is refused after it has been planned again this many times.
@@ -46,7 +46,15 @@ pub(crate) struct PendingRead {
     /// The value of [`crate::health::FailureDetector::get_link_reset_count`] when the read arrived.
     link_reset_count: u64,
     not_before: Duration,
-    deadline: Duration,
+    pub(crate) deadline: Duration,
+}
+
+impl PendingRead {
+    /// Returns the resulting limit.
+    pub(crate) fn limit_page_bytes(&mut self, max_bytes: u32) -> u32 {
+        self.request.max_bytes = self.request.max_bytes.min(max_bytes);
+        self.request.max_bytes
+    }
 }
 
 /// In ascending order of round.
@@ -218,18 +226,20 @@ impl Group {
 
     /// The job waits for the memory of its page, in the queue of its tier.
     fn start_stored_read(&mut self, mut read: PendingRead, mut stored: StoredRead, context: &mut Context) {
-        let requests = &mut context.stored_requests;
-        if context.now >= read.deadline || requests.get_job_count() >= MAX_STORED_READ_COUNT {
+        if context.now >= read.deadline || context.is_pool_full(Pool::Reads, false) {
             return context.send_reply(read.requester, Reply::Refused(Unavailability::Overloaded));
         }
+        let requests = &mut context.stored_requests;
         if requests.suffix_bytes > context.config.read_budget_bytes / SUFFIX_BUDGET_DIVISOR {
             stored.suffix = Bytes::new();
         }
         let (stream_id, suffix_bytes) = (stored.info.stream_id, stored.suffix.len());
         let page_bytes = (stored.range.end - stored.range.start) as usize + suffix_bytes;
         requests.suffix_bytes += suffix_bytes;
-        let cancellation =
-            requests.begin_cancellable_job(read.requester, self.id, context.now, read.deadline);
+        let (cancellation, guard) = Cancellation::create_pair();
+        let (charge, work) =
+            (Charge { pool: Pool::Reads, size: 1 }, Work::Job { page_bytes, guard: Some(guard) });
+        context.begin_stored_request(read.requester, self.id, read.deadline, charge, work);
         context.page_windows.begin_stored_read(read.requester.node, page_bytes);
         self.subscribe_reader(&read, stream_id, context);
         read.request_context = read.request_context.limit_remaining_time(read.deadline - context.now);
@@ -295,7 +305,7 @@ impl Shard {
         let result = if cancellation.is_cancelled() { Err(StoredReadFailure::Overloaded) } else { result };
         let context = &mut self.context;
         context.stored_requests.suffix_bytes -= suffix_bytes;
-        context.stored_requests.end_job(read.requester);
+        context.stored_requests.end_request(read.requester);
         context.page_windows.end_stored_read(read.requester.node, page_bytes);
         if result.is_err() && read.request.subscribes {
             // The router may never learn of its subscription.

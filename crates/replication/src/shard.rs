@@ -152,7 +152,7 @@ impl Shard {
             }
             Message::Cancel(AttemptId { worker, request_id, .. }) => {
                 let requester = Requester { node: from, worker, request_id, is_low_rate: false };
-                self.context.stored_requests.cancel_attempt(requester);
+                self.cancel_stored_request(requester);
                 self.context.write_grants.end_grant(requester);
             }
             Message::DelayProbe(probe) => self.context.answer_delay_probe(from, probe),

@@ -14,9 +14,10 @@ use crate::group::{Context, Group};
 use crate::output::Requester;
 use crate::proposal_backlog::WaitingProposal;
 use crate::proposals::{Proposed, ProposedWrite};
-use crate::{Job, ProposalResult, ReceiptTicket, Shard, StoredReadFailure};
+use crate::stored_requests::{Charge, Pool, Work};
+use crate::{Cancellation, Job, ProposalResult, ReceiptTicket, Shard, StoredReadFailure};
 
-/// Counts against the read budget for each receipt lookup.
+/// Charged for each receipt lookup.
 const RECEIPT_LOOKUP_BYTES: usize = 64 << 10;
 
 impl Group {
@@ -148,9 +149,12 @@ impl Group {
                 self.wait_for_lookup(name, LookupRequest::Write(write), context);
             }
             WriteResult::NeedsReceipt(query) => {
-                if context.reserve_receipt_bytes(RECEIPT_LOOKUP_BYTES) {
-                    context.stored_requests.begin_job(requester, self.id, context.now);
-                    let ticket = ReceiptTicket { group: self.id, requester, index };
+                if !context.is_pool_full(Pool::Receipts, false) {
+                    let (cancellation, guard) = Cancellation::create_pair();
+                    let charge = Charge { pool: Pool::Receipts, size: RECEIPT_LOOKUP_BYTES };
+                    let work = Work::Receipt { guard: Some(guard) };
+                    context.begin_stored_request(requester, self.id, Duration::MAX, charge, work);
+                    let ticket = ReceiptTicket { group: self.id, requester, index, cancellation };
                     context.output.start_job(Job::FindReceipt { group: self.id, query, ticket });
                 } else {
                     // `Overloaded` would reduce the router's credit for all writes to this node.
@@ -226,8 +230,7 @@ impl Shard {
         ticket: ReceiptTicket,
         result: Result<Outcome, StoredReadFailure>,
     ) {
-        self.context.release_receipt_bytes(RECEIPT_LOOKUP_BYTES);
-        self.context.stored_requests.end_job(ticket.requester);
+        self.context.stored_requests.end_request(ticket.requester);
         let reply = match result {
             Ok(outcome) => Reply::Applied {
                 outcome,

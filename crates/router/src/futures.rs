@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use tailwater_types::{ReadResult, StreamError};
+use tailwater_types::StreamError;
 
 use crate::requests::RequestOutput;
 use crate::{RequestTiming, RouteError, RouterHandle, Tail};
@@ -19,6 +19,10 @@ pub(crate) struct ReplyFuture<T: RequestOutput> {
 impl<T: RequestOutput> ReplyFuture<T> {
     pub fn new(handle: RouterHandle, slot: Result<usize, RouteError>) -> Self {
         Self { handle, slot: Some(slot), output: PhantomData }
+    }
+
+    pub fn get_handle(&self) -> &RouterHandle {
+        &self.handle
     }
 }
 
@@ -41,27 +45,6 @@ impl<T: RequestOutput> Drop for ReplyFuture<T> {
         if let Some(Ok(slot)) = self.slot {
             self.handle.update_router(|router| router.requests.cancel_request::<T>(slot));
         }
-    }
-}
-
-/// A read that reports when it waits for the object store.
-pub(crate) struct ReadFuture<Handler> {
-    pub reply: ReplyFuture<ReadResult>,
-    /// Absent after its call.
-    pub handle_cold_page: Option<Handler>,
-}
-
-impl<Handler: FnOnce() + Unpin> Future for ReadFuture<Handler> {
-    type Output = Result<ReadResult, RouteError>;
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        if let Some(Ok(slot)) = self.reply.slot
-            && self.reply.handle.inspect_router(|router| router.requests.is_cold_read(slot))
-            && let Some(handle_cold_page) = self.handle_cold_page.take()
-        {
-            handle_cold_page();
-        }
-        Pin::new(&mut self.reply).poll(context).map(|(result, _)| result)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The router's interface to the node and to the gateway.
 
 use std::cell::RefCell;
+use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use tailwater_types::{
     ReadRequest, ReadResult, ReadStart, RequestContext, StreamError, StreamName, TailEvent,
 };
 
-use crate::futures::{JoinFuture, ReadFuture, ReplyFuture};
+use crate::futures::{JoinFuture, ReplyFuture};
 use crate::requests::Owner;
 use crate::router::Router;
 use crate::tails::StreamKey;
@@ -196,7 +197,43 @@ impl RouterHandle {
         let request = ReadRequest { subscribes: false, ..request };
         let slot =
             self.update_router(|router| router.requests.submit_read(request, context, Owner::Client(None)));
-        ReadFuture { reply: ReplyFuture::new(self.clone(), slot), handle_cold_page: Some(handle_cold_page) }
+        let (mut reply, mut handler) = (ReplyFuture::new(self.clone(), slot), Some(handle_cold_page));
+        poll_fn(move |context| {
+            let admit_wait = || {
+                handler.take().into_iter().for_each(|handle_cold_page| handle_cold_page());
+                true
+            };
+            let handle = reply.get_handle().clone();
+            handle.poll_with_cold_waits(|| reply.poll_unpin(context).map(|(result, _)| result), admit_wait)
+        })
+    }
+
+    /// Runs `steps`, and calls `admit_wait` after each poll in which one of its requests waits for the object store.
+    ///
+    /// The caller then releases what local work needs. If `admit_wait` returns false, that request fails with
+    /// [`crate::UnavailableCause::ColdReadsOverloaded`], unless it is a write that has already continued.
+    pub fn watch_cold_waits<Steps: Future + Unpin, Handler: FnMut() -> bool + Unpin>(
+        &self,
+        mut steps: Steps,
+        mut admit_wait: Handler,
+    ) -> impl Future<Output = Steps::Output> + Unpin + use<Steps, Handler> {
+        let handle = self.clone();
+        poll_fn(move |context| handle.poll_with_cold_waits(|| steps.poll_unpin(context), &mut admit_wait))
+    }
+
+    /// One poll of [`Self::watch_cold_waits`].
+    #[inline]
+    pub fn poll_with_cold_waits<T>(&self, poll: impl FnOnce() -> T, admit_wait: impl FnOnce() -> bool) -> T {
+        // An enclosing watch may already have found a request in this poll.
+        let earlier_slot = self.0.borrow_mut().requests.polled_cold_slot.take();
+        let result = poll();
+        let mut cold_slot = self.0.borrow().requests.polled_cold_slot;
+        if let Some(slot) = cold_slot.take_if(|slot| self.0.borrow().requests.is_cold(*slot) && !admit_wait())
+        {
+            self.update_router(|router| router.requests.refuse_cold_request(slot));
+        }
+        self.0.borrow_mut().requests.polled_cold_slot = cold_slot.or(earlier_slot);
+        result
     }
 
     /// Returns the cluster's group count.

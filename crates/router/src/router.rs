@@ -159,6 +159,7 @@ impl Router {
             && (!self.requests.outgoing.is_empty()
                 || self.requests.has_sendable_writes()
                 || self.requests.has_startable_reads()
+                || !self.requests.completions.is_empty()
                 || self.tails.has_deferred_work())
             && let Some(waker) = &self.node_waker
         {

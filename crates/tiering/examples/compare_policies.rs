@@ -128,7 +128,7 @@ async fn measure_reads(node: &TestNode, conversations: &[Conversation]) {
         let (read, start) =
             (node.plan_named_read(GROUP, &conversation.name, StreamOffset::ZERO, 1 << 20), Instant::now());
         node.reader
-            .read_stored_bytes(GROUP, read, Default::default(), || ())
+            .read_stored_bytes(GROUP, read, Default::default(), Default::default())
             .await
             .expect("the store has no faults");
         durations.push(start.elapsed().as_millis());

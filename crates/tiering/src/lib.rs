@@ -64,6 +64,6 @@ pub use ownership::{
     create_initial_heartbeat, find_last_heartbeat, get_answer_delay,
 };
 pub use pacing::{AdjustableRate, TieringPacing};
-pub use read::{ImmediateReader, StoredReadError, StoredReader};
+pub use read::{ColdWaitReporter, ImmediateReader, StoredReadError, StoredReader};
 pub use scheduler::run_tiering;
 pub use store_features::verify_store_features;

@@ -149,6 +149,11 @@ fn serve_other_clients_during_a_flood_of_lookups() {
 }
 
 #[test]
+fn serve_hot_streams_beside_a_flood_of_archived_ones_in_a_store_stall() {
+    assert_seeds_reach("archive-stall-flood", 0..16, &["archived stream refused"]);
+}
+
+#[test]
 fn revive_an_archived_stream_once_for_a_burst_of_requests() {
     assert_seeds_reach(
         "archive-bursts",

@@ -129,6 +129,7 @@ impl JobResult {
             Self::Query(ticket, answer) => shard.complete_query(ticket, answer),
             Self::QueryFailed(ticket, failure) => shard.fail_query(ticket, failure),
             Self::Lookup(ticket, result) => shard.complete_archive_lookup(ticket, result),
+            Self::ColdWait(job_id) => shard.begin_cold_wait(job_id),
             Self::Snapshot(group, staged) => {
                 // The base cannot change after this check: the shard refuses a snapshot during a replacement.
                 let staged = staged.filter(|staged| store.can_install(staged));

@@ -202,7 +202,9 @@ impl RouterHandle {
             match answer {
                 Ok(answer) => merge.add_group(group, GroupListing::from_answer(answer)?),
                 // The page's own queries may have filled the budget.
-                Err(RouteError::Unavailable(UnavailableCause::Overloaded)) if !is_alone => {
+                Err(RouteError::Unavailable(
+                    UnavailableCause::Overloaded | UnavailableCause::ColdReadsOverloaded,
+                )) if !is_alone => {
                     max_query_count = max_query_count.div_ceil(2);
                     waiting_groups.push((group, after));
                 }

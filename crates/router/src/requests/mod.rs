@@ -1,5 +1,6 @@
 //! The table of unfinished requests: admission, attempts and results.
 
+mod cold_waits;
 mod credits;
 mod delays;
 mod fair_queue;
@@ -20,12 +21,14 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use slab::Slab;
+use tailwater_types::limits::SMALL_BODY_BYTES;
 use tailwater_types::{
     AttemptId, ClientId, ClusterVersion, GroupId, IncarnationCondition, Message, NodeId, Operation, Query,
     ReadRequest, ReadResult, Request, RequestClass, RequestContext, SessionTag, StreamCommand, StreamName,
     UnixMillis,
 };
 
+use self::cold_waits::ColdMemory;
 pub use self::credits::ClientClass;
 use self::credits::Credits;
 use self::delays::DelayedStreams;
@@ -123,7 +126,7 @@ struct Entry {
     is_parked: bool,
     /// Whether the current attempt has only offered its write.
     awaits_grant: bool,
-    /// Whether a leader has reported that the page of this read is in the object store.
+    /// Whether a leader has reported that this request waits for the object store.
     is_cold: bool,
     /// Whether the router has added the write's condition, which its client therefore does not know.
     has_implicit_condition: bool,
@@ -139,6 +142,8 @@ struct Entry {
 /// The result of a read of the tails layer, with the attempt that produced it.
 pub(crate) struct Completion {
     pub read: TailRead,
+    /// Whether the read has passed [`Requests::pop_cold_tail_read`].
+    pub is_cold: bool,
     pub result: Result<(ReadResult, Attempt), RouteError>,
 }
 
@@ -153,6 +158,10 @@ pub(crate) struct Requests {
     /// The group of each recent subscribing attempt that got no reply, by request ID.
     pub abandoned_subscribes: BTreeMap<u64, GroupId>,
     pub completions: Vec<Completion>,
+    /// The slot of the last cold request that a future has polled. See [`crate::RouterHandle::watch_cold_waits`].
+    pub polled_cold_slot: Option<usize>,
+    /// The reads of the tails layer that have just become cold.
+    cold_tail_slots: Vec<usize>,
     entries: Slab<Entry>,
     results: Results,
     /// Indexed by group.
@@ -160,7 +169,8 @@ pub(crate) struct Requests {
     searches: BTreeMap<GroupId, Search>,
     reserved_bytes: usize,
     reads: ReadAdmission,
-    /// Unfinished writes.
+    cold_memory: ColdMemory,
+    /// Unfinished writes that are not cold.
     write_count: usize,
     credits: Credits,
     delayed_streams: DelayedStreams,
@@ -198,12 +208,15 @@ impl Requests {
             outgoing: Vec::new(),
             abandoned_subscribes: BTreeMap::new(),
             completions: Vec::new(),
+            polled_cold_slot: None,
+            cold_tail_slots: Vec::new(),
             entries: Slab::new(),
             results: Results::default(),
             routes: Vec::new(),
             searches: BTreeMap::new(),
             reserved_bytes: 0,
             reads: ReadAdmission::default(),
+            cold_memory: ColdMemory::default(),
             write_count: 0,
             credits: Credits::default(),
             delayed_streams: DelayedStreams::default(),
@@ -271,6 +284,15 @@ impl Requests {
         }
     }
 
+    /// Like [`Self::check_admission`]. A small request fits beside the cold ones, and a large one may displace them.
+    #[inline]
+    fn admit_request(&mut self, byte_count: usize) -> Result<(), RouteError> {
+        if byte_count > SMALL_BODY_BYTES {
+            self.reclaim_cold_memory(byte_count);
+        }
+        self.check_admission(byte_count)
+    }
+
     /// Returns whether the budget admits a write of `data_bytes` now.
     pub fn admits_write(&self, data_bytes: usize) -> bool {
         self.check_admission(REQUEST_OVERHEAD_BYTES + data_bytes).is_ok()
@@ -287,7 +309,7 @@ impl Requests {
     ) -> Result<usize, RouteError> {
         let group = operation.get_addressed_group().map_or_else(|| self.get_group(&name), Ok)?;
         let byte_count = REQUEST_OVERHEAD_BYTES + operation.count_variable_bytes(&name);
-        self.check_admission(byte_count).inspect_err(|_| self.record_refusal(&name, true))?;
+        self.admit_request(byte_count).inspect_err(|_| self.record_refusal(&name, true))?;
         // A producer tuple deduplicates attempts only within one incarnation.
         let has_implicit_condition = operation.get_producer().is_some() && condition.is_none();
         let known_index = self.routes[group.0 as usize].known_index;
@@ -312,7 +334,7 @@ impl Requests {
             return Err(RouteError::Unavailable(UnavailableCause::NotInitialized));
         }
         let byte_count = REQUEST_OVERHEAD_BYTES + query.estimate_answer_bytes();
-        self.check_admission(byte_count)?;
+        self.admit_request(byte_count)?;
         let request = Request::Query(Box::new(query));
         let slot =
             self.insert_entry(group, request, RequestContext::default(), Owner::Client(None), byte_count);
@@ -348,11 +370,6 @@ impl Requests {
         byte_count: usize,
     ) -> usize {
         self.last_sequence += 1;
-        self.reserved_bytes += byte_count;
-        if matches!(request, Request::Write(_)) {
-            self.write_count += 1;
-            self.routes[group.0 as usize].write_count += 1;
-        }
         let slot = self.entries.insert(Entry {
             group,
             sequence: self.last_sequence,
@@ -375,7 +392,39 @@ impl Requests {
             client_class: ClientClass::Busy,
         });
         assert!(slot < 1 << SLOT_BITS, "slot {slot} does not fit in a request ID");
+        self.charge_memory(slot);
         slot
+    }
+
+    /// Counts the entry in `slot`, until [`Self::release_memory`]. Its size and coldness must not change meanwhile.
+    #[inline]
+    fn charge_memory(&mut self, slot: usize) {
+        let entry = &self.entries[slot];
+        self.reserved_bytes += entry.reserved_bytes;
+        if entry.is_cold {
+            self.cold_memory.charge_entry(entry);
+        }
+        if entry.is_cold || matches!(entry.request, Request::Read(_)) {
+            self.reads.reserved_bytes += entry.reserved_bytes;
+        } else if matches!(entry.request, Request::Write(_)) {
+            self.write_count += 1;
+            self.routes[entry.group.0 as usize].write_count += 1;
+        }
+    }
+
+    #[inline]
+    fn release_memory(&mut self, slot: usize) {
+        let entry = &self.entries[slot];
+        self.reserved_bytes -= entry.reserved_bytes;
+        if entry.is_cold {
+            self.cold_memory.release_entry(entry);
+        }
+        if entry.is_cold || matches!(entry.request, Request::Read(_)) {
+            self.reads.reserved_bytes -= entry.reserved_bytes;
+        } else if matches!(entry.request, Request::Write(_)) {
+            self.write_count -= 1;
+            self.routes[entry.group.0 as usize].write_count -= 1;
+        }
     }
 
     /// Sends a waiting request to the presumed leader, or queues it until one is found.
@@ -422,14 +471,20 @@ impl Requests {
         self.outgoing.push((node, message));
     }
 
-    /// Tells the node of the current attempt of a read or a query that its work is no longer needed. An older release
-    /// ignores that.
+    /// Cancels the current attempt of a read, a query or a cold write.
     fn cancel_attempt(&mut self, slot: usize) {
         let entry = &self.entries[slot];
-        if let State::InFlight(attempt) = entry.state
-            && !matches!(entry.request, Request::Write(_))
+        if (entry.is_cold || !matches!(entry.request, Request::Write(_)))
             && !matches!(entry.owner, Owner::Probe(_))
         {
+            self.send_cancellation(slot);
+        }
+    }
+
+    /// Tells the node of the current attempt that its work is no longer needed. An older release ignores that.
+    fn send_cancellation(&mut self, slot: usize) {
+        let entry = &self.entries[slot];
+        if let State::InFlight(attempt) = entry.state {
             let (worker, request_id) = (self.config.worker, build_request_id(attempt.number, slot));
             self.outgoing
                 .push((attempt.node, Message::Cancel(AttemptId { group: entry.group, worker, request_id })));
@@ -449,15 +504,10 @@ impl Requests {
 
     fn remove_entry(&mut self, slot: usize) -> Entry {
         self.end_attempt(slot);
+        self.release_memory(slot);
         let entry = self.entries.remove(slot);
-        self.reserved_bytes -= entry.reserved_bytes;
-        if matches!(entry.request, Request::Read(_)) {
-            self.reads.release_read(&entry);
-        }
         let route = &mut self.routes[entry.group.0 as usize];
         if let Request::Write(command) = &entry.request {
-            self.write_count -= 1;
-            route.write_count -= 1;
             command.session.inspect(|session| route.finish_session_request(session.sequence));
         }
         if let Owner::Probe(probed_node) = entry.owner {

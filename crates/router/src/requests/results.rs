@@ -5,8 +5,9 @@ use std::task::{Context, Poll};
 use rustc_hash::FxHashMap;
 use tailwater_types::{Answer, Outcome, ReadResult, Request};
 
-use super::{Attempt, Completion, Owner, RequestTiming, Requests, State};
-use crate::RouteError;
+use super::{Attempt, Completion, Entry, Owner, RequestTiming, Requests, State};
+use crate::tails::TailRead;
+use crate::{RouteError, UnavailableCause};
 
 /// The results that their futures have not yet taken, by the request's slot.
 type ResultTable<T> = FxHashMap<usize, Result<T, RouteError>>;
@@ -66,8 +67,28 @@ impl Requests {
     pub(super) fn finish_read(&mut self, slot: usize, result: Result<(ReadResult, Attempt), RouteError>) {
         if matches!(self.entries[slot].owner, Owner::Client(_)) {
             self.finish_client_request(slot, result.map(|(result, _)| result));
-        } else if let Owner::Tails(read) = self.remove_entry(slot).owner {
-            self.completions.push(Completion { read, result });
+        } else if let Entry { owner: Owner::Tails(read), is_cold, .. } = self.remove_entry(slot) {
+            self.completions.push(Completion { read, is_cold, result });
+        }
+    }
+
+    /// Returns each read of the tails layer once it has become cold. Call it before any other request can end.
+    pub fn pop_cold_tail_read(&mut self) -> Option<&TailRead> {
+        let Owner::Tails(read) = &self.entries[self.cold_tail_slots.pop()?].owner else { return None };
+        Some(read)
+    }
+
+    /// Fails the reads of the tails layer that wait for memory, a leader or the object store, unless `is_needed`. Any
+    /// other is about to be answered, and its answer names the subscription to end.
+    pub fn abort_unneeded_tail_reads(&mut self, is_needed: impl Fn(&TailRead) -> bool) {
+        let is_unneeded = |entry: &Entry| {
+            matches!(&entry.owner, Owner::Tails(read)
+                if (entry.is_cold || !matches!(entry.state, State::InFlight(_))) && !is_needed(read))
+        };
+        let slots: Vec<_> =
+            self.entries.iter().filter(|(_, entry)| is_unneeded(entry)).map(|(slot, _)| slot).collect();
+        for slot in slots {
+            self.abort_request(slot, RouteError::Unavailable(UnavailableCause::Overloaded));
         }
     }
 
@@ -77,7 +98,18 @@ impl Requests {
         let entry = &self.entries[slot];
         self.delayed_streams.add_request(entry);
         let error = if entry.is_ambiguous { RouteError::Unknown } else { error };
-        match entry.request {
+        if entry.is_cold
+            && matches!(
+                (&entry.owner, &entry.request),
+                (Owner::Client(_), Request::Read(_) | Request::Query(_))
+            )
+        {
+            // A large request may need this memory before the future is polled.
+            self.release_memory(slot);
+            self.entries[slot].reserved_bytes = 0;
+            self.charge_memory(slot);
+        }
+        match self.entries[slot].request {
             Request::Write(_) => self.finish_client_request::<Outcome>(slot, Err(error)),
             Request::Read(_) => self.finish_read(slot, Err(error)),
             Request::Query(_) => self.finish_client_request::<Answer>(slot, Err(error)),
@@ -98,7 +130,10 @@ impl Requests {
         context: &Context<'_>,
     ) -> Poll<(Result<T, RouteError>, RequestTiming)> {
         let Some(result) = T::get_table(&mut self.results).remove(&slot) else {
-            let owner = &mut self.entries[slot].owner;
+            let Entry { owner, is_cold, .. } = &mut self.entries[slot];
+            if *is_cold {
+                self.polled_cold_slot = Some(slot);
+            }
             if !matches!(owner, Owner::Client(Some(waker)) if waker.will_wake(context.waker())) {
                 *owner = Owner::Client(Some(context.waker().clone()));
             }

@@ -93,9 +93,14 @@ impl Requests {
                 self.entries[slot].is_parked = true;
                 self.credits.release_units(sender, &mut self.entries[slot], None);
             }
+            Reply::Loading | Reply::ColdPage { .. } if matches!(entry.owner, Owner::Probe(_)) => {
+                self.send_cancellation(slot);
+                self.remove_entry(slot);
+                self.confirm_leader(group, sender);
+            }
             Reply::Loading => {
                 let entry = &mut self.entries[slot];
-                // A second attempt of a cold read would only join the queue in which the first one waits.
+                // A second attempt of a cold request would only join the queue in which the first one waits.
                 let limit =
                     if entry.is_cold { entry.deadline } else { entry.last_attempt.1 + MAX_ATTEMPT_TIMEOUT };
                 let deadline = (self.now + FIRST_ATTEMPT_TIMEOUT).min(limit);
@@ -104,9 +109,7 @@ impl Requests {
                 self.credits.release_units(sender, entry, None);
             }
             Reply::ColdPage { page_bytes } => {
-                if matches!(entry.request, Request::Read(_)) && !entry.is_cold {
-                    self.handle_cold_page(slot, page_bytes as usize);
-                }
+                self.begin_cold_wait(slot, sender, page_bytes as usize);
             }
             Reply::Applied { outcome, index, feedback } if is_write => {
                 self.credits.release_units(sender, &mut self.entries[slot], Some(feedback.credit));
@@ -208,6 +211,13 @@ impl Requests {
         Some(attempt)
     }
 
+    /// Fails a request without waiting for the reply to its current attempt, if it has one.
+    pub(super) fn abort_request(&mut self, slot: usize, error: RouteError) {
+        self.cancel_attempt(slot);
+        self.abandon_attempt(slot);
+        self.fail_request(slot, error);
+    }
+
     fn retry_lost_attempt(&mut self, slot: usize) {
         let Some(attempt) = self.abandon_attempt(slot) else { return };
         let entry = &self.entries[slot];
@@ -273,8 +283,7 @@ impl Requests {
                 } else {
                     UnavailableCause::NoLeader
                 };
-                self.abandon_attempt(slot);
-                self.fail_request(slot, RouteError::Unavailable(cause));
+                self.abort_request(slot, RouteError::Unavailable(cause));
             } else {
                 entry.attempt_timeout = (2 * entry.attempt_timeout).min(MAX_ATTEMPT_TIMEOUT);
                 self.cancel_attempt(slot);

@@ -44,7 +44,7 @@ impl Requests {
     }
 
     /// Keeps the budget available to the groups that have a leader. While over half of it is reserved, the requests
-    /// of all long searches may hold a quarter, and the newest ones fail.
+    /// of all long searches may hold a quarter, and the cold and the newest ones fail.
     fn limit_long_searches(&mut self) {
         let quarter_bytes = self.config.get_request_budget_bytes() / 4;
         if self.reserved_bytes <= quarter_bytes {
@@ -57,7 +57,7 @@ impl Requests {
         let mut excess_bytes = (waiting_bytes.saturating_sub(quarter_bytes))
             .min(self.reserved_bytes.saturating_sub(2 * quarter_bytes));
         if excess_bytes > 0 {
-            waiters.sort_unstable_by_key(|waiter| waiter.sequence);
+            waiters.sort_unstable_by_key(|waiter| (self.entries[waiter.slot].is_cold, waiter.sequence));
         }
         while excess_bytes > 0
             && let Some(waiter) = waiters.pop()

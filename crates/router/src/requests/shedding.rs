@@ -136,7 +136,7 @@ impl Requests {
     }
 
     fn exceeds_write_share(&self, rank: Millis, limits: Range<u64>) -> bool {
-        (self.reserved_bytes - self.reads.get_reserved_bytes()) as u64
+        (self.reserved_bytes - self.reads.reserved_bytes) as u64
             > interpolate_rank(rank, 0..ROTATION_PERIOD, limits)
     }
 
@@ -147,7 +147,7 @@ impl Requests {
     pub fn check_shedding(&self, name: &StreamName, class: ClientClass) -> Option<Duration> {
         let eighth_bytes = self.config.get_request_budget_bytes() as u64 / 8;
         // Reads alone must not get writes shed, so they count for at most five eighths.
-        let excess_read_bytes = (self.reads.get_reserved_bytes() as u64).saturating_sub(5 * eighth_bytes);
+        let excess_read_bytes = (self.reads.reserved_bytes as u64).saturating_sub(5 * eighth_bytes);
         let is_memory_low = self.reserved_bytes as u64 - excess_read_bytes > 6 * eighth_bytes;
         if !is_memory_low && !self.credits.is_shedding() {
             return None;

@@ -56,13 +56,23 @@ impl Tails {
     fn take_fetch(&mut self, stream: StreamKey, offset: StreamOffset) -> Option<(usize, Vec<u32>)> {
         let mut reader_slots = self.fetches.remove(&(stream, offset))?;
         let subscription_slot = self.find_subscription(stream)?;
-        reader_slots.retain(|slot| {
-            self.readers.get(*slot as usize).is_some_and(|reader| {
-                reader.is_fetching
-                    && (reader.subscription_slot as usize, reader.offset) == (subscription_slot, offset)
-            })
-        });
+        reader_slots.retain(|&slot| self.is_fetching(slot, subscription_slot, offset));
         (!reader_slots.is_empty()).then_some((subscription_slot, reader_slots))
+    }
+
+    fn is_fetching(&self, reader_slot: u32, subscription_slot: usize, offset: StreamOffset) -> bool {
+        self.readers.get(reader_slot as usize).is_some_and(|reader| {
+            reader.is_fetching
+                && (reader.subscription_slot as usize, reader.offset) == (subscription_slot, offset)
+        })
+    }
+
+    pub(super) fn has_fetching_reader(&self, stream: StreamKey, offset: StreamOffset) -> bool {
+        self.fetches.get(&(stream, offset)).zip(self.find_subscription(stream)).is_some_and(
+            |(reader_slots, slot)| {
+                reader_slots.iter().any(|&reader_slot| self.is_fetching(reader_slot, slot, offset))
+            },
+        )
     }
 
     pub(super) fn retry_delayed_fetches(&mut self, requests: &mut Requests) {

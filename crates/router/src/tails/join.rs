@@ -27,7 +27,7 @@ type JoinSlots = SmallVec<[u32; 4]>;
 pub(super) enum Join {
     Waiting(ReadStart, Option<Waker>),
     Finished(JoinResult),
-    /// The future was dropped. The slot is freed when the join's read finishes.
+    /// The future was dropped. The slot is freed when the join's read finishes, or would start.
     Cancelled,
 }
 
@@ -119,14 +119,25 @@ impl Tails {
         let queue = self.join_queues.get_mut(&batch.name).expect("a name with a join read has a queue");
         queue.read_count -= 1;
         queue.has_shared_read &= !batch.is_shared;
-        let next_slots =
+        let mut next_slots =
             if batch.is_shared { std::mem::take(&mut queue.waiting_slots) } else { JoinSlots::new() };
         if queue.read_count == 0 {
             self.join_queues.remove(&batch.name);
         }
+        next_slots.retain(|slot| {
+            let is_cancelled = matches!(self.joins[*slot as usize], Join::Cancelled);
+            if is_cancelled {
+                self.joins.remove(*slot as usize);
+            }
+            !is_cancelled
+        });
         if !next_slots.is_empty() {
             self.submit_join_read(requests, batch.name, next_slots, None);
         }
+    }
+
+    pub(super) fn has_waiting_join(&self, batch: &JoinBatch) -> bool {
+        batch.join_slots.iter().any(|&slot| matches!(self.joins[slot as usize], Join::Waiting(..)))
     }
 
     fn admit_joins(&mut self, requests: &mut Requests, batch: &JoinBatch, page: &ReadPage, attempt: Attempt) {

@@ -42,6 +42,8 @@ use crate::config::Millis;
 use crate::requests::{Completion, Requests};
 
 const RETAINED_CAPACITY: usize = 4096;
+/// A waiting read outlives its last reader by at most this long.
+const READ_SWEEP_INTERVAL: Millis = 100;
 
 /// One incarnation of a stream.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -84,6 +86,7 @@ pub(crate) struct Tails {
     timers: BTreeSet<(Millis, u32)>,
     /// The bytes of all windows.
     window_memory: Reservation,
+    next_read_sweep_time: Millis,
     is_draining: bool,
 }
 
@@ -113,6 +116,7 @@ impl Tails {
             reconnects: Reconnects::default(),
             timers: BTreeSet::new(),
             window_memory: Budget::new(config.get_window_budget_bytes()).create_reservation(),
+            next_read_sweep_time: 0,
             is_draining: false,
         }
     }
@@ -144,10 +148,16 @@ impl Tails {
 
     /// Must follow every call that can finish a request.
     pub fn process_completions(&mut self, requests: &mut Requests) {
-        while let Some(Completion { read, result }) = requests.completions.pop() {
+        while let Some(read) = requests.pop_cold_tail_read() {
+            self.release_read_slot(read);
+        }
+        while let Some(Completion { read, is_cold, result }) = requests.completions.pop() {
+            if !is_cold {
+                self.release_read_slot(&read);
+            }
             match read {
                 TailRead::Join(batch) => self.finish_join_read(requests, batch, result),
-                TailRead::Refresh(stream) => self.finish_refresh(requests, stream, result),
+                TailRead::Refresh(stream) => self.finish_refresh(requests, stream, is_cold, result),
                 TailRead::Watch(watch) => self.finish_watch_read(watch, result),
                 TailRead::Fetch(stream, offset) => {
                     self.finish_fetch(requests, stream, offset, result.map(|(result, _)| result));
@@ -156,7 +166,30 @@ impl Tails {
         }
     }
 
+    /// Lets the next read of this kind start, once `read` has ended or waits for the object store.
+    fn release_read_slot(&mut self, read: &TailRead) {
+        match read {
+            TailRead::Refresh(stream) => self.refresh_queue.finish_refresh(stream.group),
+            TailRead::Watch(_) => self.watches.read_count -= 1,
+            TailRead::Join(_) | TailRead::Fetch(..) => {}
+        }
+    }
+
+    fn is_read_needed(&self, read: &TailRead) -> bool {
+        match read {
+            TailRead::Join(batch) => self.has_waiting_join(batch),
+            TailRead::Refresh(stream) => self.find_subscription(*stream).is_some(),
+            TailRead::Fetch(stream, offset) => self.has_fetching_reader(*stream, *offset),
+            TailRead::Watch(watch) => watch.has_receiver(),
+        }
+    }
+
     pub fn advance_timers(&mut self, requests: &mut Requests) {
+        if self.now >= self.next_read_sweep_time {
+            self.next_read_sweep_time = self.now + READ_SWEEP_INTERVAL;
+            requests.abort_unneeded_tail_reads(|read| self.is_read_needed(read));
+            self.process_completions(requests);
+        }
         self.attachments.expire_endings(self.now);
         self.refresh_queue.refill_tokens(self.reconnects.is_ending_all().then(|| self.subscriptions.len()));
         self.retry_delayed_fetches(requests);
@@ -170,6 +203,8 @@ impl Tails {
 
     /// Runs a bounded part of the deferred work.
     pub fn run_time_slice(&mut self, requests: &mut Requests) {
+        // A large request may have displaced cold reads.
+        self.process_completions(requests);
         self.detach_lost_subscriptions();
         // The active streams can go first only once all lost subscriptions are queued.
         if !self.attachments.has_lost_lists() {

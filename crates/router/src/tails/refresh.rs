@@ -14,6 +14,8 @@ use crate::{RouteError, UnavailableCause};
 /// A subscription that has changed or was created within this time is refreshed first.
 const RECENT_ACTIVITY_TIME: Millis = 10_000;
 const RETRY_DELAY: Millis = 200;
+/// Many tails of archived streams would otherwise use all tokens while the object store fails.
+const COLD_RETRY_DELAY: Millis = 1_000;
 const MAX_REFRESHES_PER_SLICE: usize = 128;
 
 /// The state of the renewal of `Stream-TTL` that follows the departure of a subscription's last reader.
@@ -84,7 +86,7 @@ impl Tails {
             let subscription = &mut self.subscriptions[slot];
             subscription.final_renewal = subscription.final_renewal.and(Some(FinalRenewal::Submitted));
             let tail = OffsetToken { stream_id: stream.stream_id, offset: subscription.info.tail_offset };
-            // Readers fetch missed bytes themselves, so a refresh never waits for the object store.
+            // Readers fetch missed bytes themselves, so only the lookup of an archived stream waits for the object store.
             let read = ReadRequest {
                 name: subscription.name.clone(),
                 start: ReadStart::At(tail),
@@ -100,9 +102,9 @@ impl Tails {
         &mut self,
         requests: &mut Requests,
         stream: StreamKey,
+        is_cold: bool,
         result: Result<(ReadResult, Attempt), RouteError>,
     ) {
-        self.refresh_queue.finish_refresh(stream.group);
         if matches!(result, Err(RouteError::Unavailable(UnavailableCause::NoLeader))) {
             // The group's other refreshes would fail a few at a time, each after the same timeout.
             for stream in self.refresh_queue.list_waiting_streams(stream.group).into_iter().chain([stream]) {
@@ -147,6 +149,11 @@ impl Tails {
             Ok((Err(StreamError::OffsetTrimmed(start)), _)) => {
                 self.advance_start(slot, start.offset);
                 self.schedule_refresh(slot, 0);
+            }
+            Err(error)
+                if is_cold || error == RouteError::Unavailable(UnavailableCause::ColdReadsOverloaded) =>
+            {
+                self.schedule_refresh(slot, COLD_RETRY_DELAY)
             }
             Ok((Err(_), _)) | Err(_) => self.schedule_refresh(slot, RETRY_DELAY),
         }

@@ -17,7 +17,7 @@ use crate::RouteError;
 use crate::config::Millis;
 use crate::requests::{Attempt, Owner, Requests};
 
-/// The unfinished reads of watches, which includes those of dropped ones.
+/// The unfinished reads of watches that are not cold, which includes those of dropped ones.
 const MAX_READ_COUNT: usize = 4096;
 /// A subscription outlives its last watch by one to two of these intervals, so that the reader's tail takes it over.
 const SWEEP_INTERVAL: Millis = 1_000;
@@ -48,6 +48,12 @@ pub(crate) struct WatchRead {
     sender: WatchSender,
 }
 
+impl WatchRead {
+    pub(super) fn has_receiver(&self) -> bool {
+        !self.sender.is_canceled()
+    }
+}
+
 struct WatchedStream {
     node: NodeId,
     senders: SmallVec<[WatchSender; 1]>,
@@ -56,7 +62,7 @@ struct WatchedStream {
 #[derive(Default)]
 pub(super) struct Watches {
     streams: FxHashMap<StreamKey, WatchedStream>,
-    read_count: usize,
+    pub(super) read_count: usize,
     sweep_time: Millis,
 }
 
@@ -115,7 +121,6 @@ impl Tails {
         WatchRead { group, start, sender }: WatchRead,
         result: Result<(ReadResult, Attempt), RouteError>,
     ) {
-        self.watches.read_count -= 1;
         let (info, attempt) = match result {
             Ok((Ok(page), attempt)) => (page.info, attempt),
             result => {

@@ -1,5 +1,6 @@
 //! Tests of the router against scripted peers and a seeded model of a cluster.
 
+mod cold_waits;
 mod delays;
 mod forks;
 mod harness;

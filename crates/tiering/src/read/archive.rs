@@ -13,7 +13,7 @@ use tailwater_types::{Answer, ClientId, GroupId, Priority, RequestClass, Request
 use tokio::time::Instant;
 
 use super::local::{LocalReader, classify_storage_error};
-use super::{StoredReadError, StoredReader};
+use super::{ColdWaitReporter, StoredReadError, StoredReader};
 use crate::archive::{Chunk, RunScan, ScanStep};
 
 /// The stored size by which a listing estimates how many blocks it needs.
@@ -38,9 +38,10 @@ impl StoredReader {
         name: &StreamName,
         min_version: ArchiveVersion,
         client_id: ClientId,
+        reporter: ColdWaitReporter<'_>,
     ) -> Result<ArchiveLookup, StoredReadError> {
         let view = self.context.replicas.open_view(group);
-        self.look_up_in_view(group, view, name, min_version, client_id)
+        self.look_up_in_view(group, view, name, min_version, client_id, &reporter)
             .await
             .inspect_err(|&error| self.count_failure(error))
     }
@@ -52,6 +53,7 @@ impl StoredReader {
         name: &StreamName,
         min_version: ArchiveVersion,
         client_id: ClientId,
+        reporter: &ColdWaitReporter<'_>,
     ) -> Result<ArchiveLookup, StoredReadError> {
         let header = view.get_header().filter(|header| header.get_archive_version().has_reached(min_version));
         let header = header.ok_or(StoredReadError::Replan)?;
@@ -63,7 +65,7 @@ impl StoredReader {
         {
             let bytes = match self.cold.find_cached_block(group, chunk.table.key, chunk.get_first_block()) {
                 Some(bytes) => bytes,
-                None => self.read_chunks(group, &[&chunk], client_id).await?.remove(0),
+                None => self.read_chunks(group, &[&chunk], client_id, reporter).await?.remove(0),
             };
             let (view, name) = (view.clone(), name.clone());
             if let Some(record) =
@@ -81,23 +83,38 @@ impl StoredReader {
         &self,
         group: GroupId,
         name: &StreamName,
-        known_lookup: Option<&ArchiveLookup>,
+        reporter: &ColdWaitReporter<'_>,
         task: impl Fn(LocalReader<'_>) -> Result<T, StoredReadError> + Clone + Send + 'static,
     ) -> Result<T, StoredReadError> {
-        let result = self.read_local(group, task.clone()).await;
-        if !matches!(result, Err(StoredReadError::Replan)) {
-            return result;
+        Ok(self.read_rows_with_permit(group, name, None, reporter, async || Ok(()), task).await?.0)
+    }
+
+    /// Like [`Self::read_stream_rows`]. Each run of `task` has a permit of its own, so that the lookup holds none.
+    pub(super) async fn read_rows_with_permit<T: Send + 'static, Permit>(
+        &self,
+        group: GroupId,
+        name: &StreamName,
+        known_lookup: Option<&ArchiveLookup>,
+        reporter: &ColdWaitReporter<'_>,
+        acquire_permit: impl AsyncFn() -> Result<Permit, StoredReadError>,
+        task: impl Fn(LocalReader<'_>) -> Result<T, StoredReadError> + Clone + Send + 'static,
+    ) -> Result<(T, Permit), StoredReadError> {
+        let permit = acquire_permit().await?;
+        match self.read_local(group, task.clone()).await {
+            Err(StoredReadError::Replan) => drop(permit),
+            result => return Ok((result?, permit)),
         }
         let view = self.context.replicas.open_view(group);
-        let Some(min_version) = view.get_header().and_then(|header| header.find_min_lookup_version()) else {
-            return result;
-        };
+        let min_version = view.get_header().and_then(|header| header.find_min_lookup_version());
+        let min_version = min_version.ok_or(StoredReadError::Replan)?;
         let lookup = match known_lookup.filter(|lookup| lookup.version.has_reached(min_version)) {
             Some(lookup) => lookup.clone(),
-            None => self.look_up_in_view(group, view, name, min_version, ClientId::default()).await?,
+            None => {
+                self.look_up_in_view(group, view, name, min_version, ClientId::default(), reporter).await?
+            }
         };
-        let name = name.clone();
-        self.read_local(group, move |local| task(local.with_lookup(&name, &lookup)?)).await
+        let (name, permit) = (name.clone(), acquire_permit().await?);
+        Ok((self.read_local(group, move |local| task(local.with_lookup(&name, &lookup)?)).await?, permit))
     }
 
     /// Executes a query for which [`StoredQuery::needs_archive`] holds on `view`.
@@ -106,6 +123,7 @@ impl StoredReader {
         group: GroupId,
         listing_view: GroupView,
         mut query: Box<StoredQuery>,
+        reporter: ColdWaitReporter<'_>,
     ) -> Result<Answer, StoredReadError> {
         let header = listing_view.get_header().ok_or(StoredReadError::Replan)?;
         let listing = query.get_archive_listing(header).ok_or(StoredReadError::Replan)?;
@@ -141,7 +159,7 @@ impl StoredReader {
                 return self.run_task_with_priority(group, priority, execute).await;
             }
             let needed_chunks: Vec<_> = chunks.iter().map(|(_, chunk)| chunk).collect();
-            let contents = self.read_chunks(group, &needed_chunks, LISTING_CLIENT_ID).await?;
+            let contents = self.read_chunks(group, &needed_chunks, LISTING_CLIENT_ID, &reporter).await?;
             for ((run_index, chunk), bytes) in chunks.iter().zip(&contents) {
                 scan.add_chunk(*run_index, chunk, bytes);
             }
@@ -154,6 +172,7 @@ impl StoredReader {
         group: GroupId,
         chunks: &[&Chunk],
         client_id: ClientId,
+        reporter: &ColdWaitReporter<'_>,
     ) -> Result<Vec<Bytes>, StoredReadError> {
         let local_reads =
             chunks.iter().map(|chunk| self.context.read_local_chunk(group, chunk, Priority::Foreground));
@@ -165,6 +184,7 @@ impl StoredReader {
             let waiter =
                 self.table_reads.add_waiter(request, byte_count as usize + STORED_READ_OVERHEAD_BYTES);
             let waiter = waiter.ok_or(StoredReadError::ColdReadsOverloaded)?;
+            reporter.report_wait();
             Some(waiter.wait_for_permit().await.ok_or(StoredReadError::ColdReadsOverloaded)?)
         } else {
             None

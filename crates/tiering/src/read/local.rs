@@ -218,6 +218,10 @@ impl<'a> LocalReader<'a> {
         if is_partial { Err(StoredReadError::Replan) } else { Ok(()) }
     }
 
+    pub fn is_segment_local(&self, segment: SegmentId) -> bool {
+        self.view.is_segment_local(segment)
+    }
+
     /// Returns the manifest entry that holds `segment`.
     pub fn find_object(&self, segment: SegmentId) -> Result<Option<ObjectDescriptor>, StoredReadError> {
         self.check_result(find_object(&self.view, segment))

@@ -11,6 +11,7 @@ mod prefetch;
 mod queue;
 mod receipts;
 
+use std::cell::Cell;
 use std::mem::discriminant;
 use std::sync::Arc;
 
@@ -19,7 +20,7 @@ use futures::stream::{FuturesOrdered, TryStreamExt};
 use parking_lot::Mutex;
 use tailwater_budget::{Budget, Reservation};
 use tailwater_streams::{ReceiptQuery, StoredRead};
-use tailwater_types::limits::{MAX_STORED_READ_COUNT, STORED_READ_OVERHEAD_BYTES};
+use tailwater_types::limits::STORED_READ_OVERHEAD_BYTES;
 use tailwater_types::{GroupId, Outcome, Priority, ReadPage, RequestContext};
 use tokio::time::{Instant, timeout_at};
 
@@ -27,7 +28,7 @@ use self::cold::ColdReader;
 pub use self::immediate::ImmediateReader;
 use self::local::{LocalReader, RangePart, Tier};
 use self::prefetch::{FetchedBatch, Prefetcher};
-use self::queue::{MAX_WAITER_COUNT, ReadPermit, ReadQueue};
+use self::queue::{ReadPermit, ReadQueue};
 use self::receipts::ReceiptCache;
 use crate::{Counter, TieringContext};
 
@@ -47,9 +48,6 @@ const MAX_LOCAL_READS_PER_WORKER: usize = 64;
 const TABLE_READ_BUDGET_DIVISOR: usize = 4;
 /// One page of a listing asks many groups of a node at once.
 const MIN_TABLE_READ_BYTES: usize = 2 << 20;
-
-// Both queues of cold reads together leave half of a shard's stored reads to local ones.
-const _: () = assert!(2 * MAX_WAITER_COUNT <= MAX_STORED_READ_COUNT / 2);
 
 /// Why a stored read has no result, by the caller's next action.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -72,6 +70,22 @@ pub enum StoredReadError {
     /// A local fragment failed verification, and the checkpoint that was read has no object for it.
     #[error("a local fragment is corrupt")]
     CorruptFragment,
+}
+
+/// Tells a job's shard, once, that the job is about to wait for the object store. The job then holds no permit for the
+/// local disk. See `journal/cold-waits.md`.
+#[derive(Default)]
+pub struct ColdWaitReporter<'a>(Cell<Option<Box<dyn FnOnce() + 'a>>>);
+
+impl<'a> ColdWaitReporter<'a> {
+    /// Creates a reporter that calls `report`. The default one calls nothing.
+    pub fn new(report: impl FnOnce() + 'a) -> Self {
+        Self(Cell::new(Some(Box::new(report))))
+    }
+
+    fn report_wait(&self) {
+        self.0.take().into_iter().for_each(|report| report());
+    }
 }
 
 /// Executes the reads that a shard cannot answer from memory. Clones share the cache and the limits.
@@ -123,17 +137,16 @@ impl StoredReader {
 
     /// Returns the bytes of `read.range` followed by `read.suffix`.
     ///
-    /// If the range spans more objects than one page may fetch, returns a non-empty prefix of it. Calls
-    /// `report_cold_page` before it waits for the object store.
+    /// If the range spans more objects than one page may fetch, returns a non-empty prefix of it.
     pub async fn read_stored_bytes(
         &self,
         group: GroupId,
         read: StoredRead,
         request: RequestContext,
-        report_cold_page: impl FnOnce(),
+        reporter: ColdWaitReporter<'_>,
     ) -> Result<ReadPage, StoredReadError> {
         let data = self
-            .read_data(group, &read, request, report_cold_page)
+            .read_data(group, &read, request, &reporter)
             .await
             .inspect_err(|&error| self.count_failure(error))?;
         Ok(ReadPage { info: read.info, offset: read.range.start, data })
@@ -144,19 +157,22 @@ impl StoredReader {
         &self,
         group: GroupId,
         query: ReceiptQuery,
+        reporter: ColdWaitReporter<'_>,
     ) -> Result<Outcome, StoredReadError> {
         if let Some(refusal) = query.build_refusal(None) {
             let local_query = query.clone();
             // The receipt was not in memory, so a checkpoint has it if the append is stored.
             if !self
-                .read_stream_rows(group, &query.name, None, move |local| local.has_receipt(&local_query))
+                .read_stream_rows(group, &query.name, &reporter, move |local| local.has_receipt(&local_query))
                 .await?
             {
                 return Ok(refusal);
             }
         }
-        let result =
-            self.find_end_offset(group, &query).await.inspect_err(|&error| self.count_failure(error));
+        let result = self
+            .find_end_offset(group, &query, &reporter)
+            .await
+            .inspect_err(|&error| self.count_failure(error));
         let Some((end_offset, is_cold)) = result? else {
             return query.build_refusal(None).ok_or(StoredReadError::Replan);
         };
@@ -169,7 +185,7 @@ impl StoredReader {
         group: GroupId,
         read: &StoredRead,
         request: RequestContext,
-        report_cold_page: impl FnOnce(),
+        reporter: &ColdWaitReporter<'_>,
     ) -> Result<Bytes, StoredReadError> {
         let deadline = Instant::now() + request.get_remaining_time();
         let memory_bytes = (read.range.end - read.range.start) as usize + STORED_READ_OVERHEAD_BYTES;
@@ -179,14 +195,25 @@ impl StoredReader {
         let (parts, local_permit) = match cold_parts {
             Some(parts) => (parts, None),
             None => {
-                let waiter =
-                    self.local_reads.add_waiter(request, memory_bytes).ok_or(StoredReadError::Overloaded)?;
-                let local_permit = waiter.wait_for_permit().await.ok_or(StoredReadError::Overloaded)?;
+                let acquire_permit = async || {
+                    let waiter = self
+                        .local_reads
+                        .add_waiter(request, memory_bytes)
+                        .ok_or(StoredReadError::Overloaded)?;
+                    waiter.wait_for_permit().await.ok_or(StoredReadError::Overloaded)
+                };
                 let (name, stream_id, range) = (read.name.clone(), read.info.stream_id, read.range.clone());
-                let parts = self
-                    .read_stream_rows(group, &read.name, read.lookup.as_deref(), move |local| {
-                        local.read_range(&name, stream_id, range.clone())
-                    })
+                let read_range =
+                    move |local: LocalReader<'_>| local.read_range(&name, stream_id, range.clone());
+                let (parts, local_permit) = self
+                    .read_rows_with_permit(
+                        group,
+                        &read.name,
+                        read.lookup.as_deref(),
+                        reporter,
+                        acquire_permit,
+                        read_range,
+                    )
                     .await?;
                 (parts, Some(local_permit))
             }
@@ -199,9 +226,8 @@ impl StoredReader {
         }
         drop(local_permit);
         let read_cold_page = async {
-            let _permit =
-                (self.admit_cold_read(request, memory_bytes, cold_byte_count, report_cold_page).await)
-                    .ok_or(StoredReadError::ColdReadsOverloaded)?;
+            let _permit = (self.admit_cold_read(request, memory_bytes, cold_byte_count, reporter).await)
+                .ok_or(StoredReadError::ColdReadsOverloaded)?;
             drop(plan_memory);
             let is_scan = cold_byte_count >= MIN_PACED_BYTES;
             let batches = self.prefetcher.take_batches(group, read, request.client_id, is_scan).await;
@@ -227,12 +253,12 @@ impl StoredReader {
         request: RequestContext,
         memory_bytes: usize,
         cold_byte_count: u64,
-        report_cold_page: impl FnOnce(),
+        reporter: &ColdWaitReporter<'_>,
     ) -> Option<ReadPermit> {
         let is_scan = cold_byte_count >= MIN_PACED_BYTES;
         let queue = if is_scan { &self.scans } else { &self.small_cold_reads };
         let waiter = queue.add_waiter(request, memory_bytes)?;
-        report_cold_page();
+        reporter.report_wait();
         let permit = waiter.wait_for_permit().await?;
         if is_scan {
             self.context.pacing.scans.wait_for_turn(cold_byte_count).await;

@@ -21,8 +21,8 @@ use tailwater_types::{ClientId, GroupId, ObjectKey, StreamId, StreamOffset};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until};
 
-use super::local::RangePart;
-use super::{StoredReader, concatenate_chunks};
+use super::local::{LocalReader, RangePart};
+use super::{ColdWaitReporter, StoredReader, concatenate_chunks};
 
 /// The stream bytes of one batch, which starts at a multiple of this.
 const BATCH_BYTES: u64 = 2 << 20;
@@ -210,10 +210,12 @@ impl StoredReader {
         mut reservation: Reservation,
     ) -> Option<FetchedBatch> {
         let (name, stream_id, range) = (read.name.clone(), read.info.stream_id, read.range.clone());
-        let parts = self.read_stream_rows(group, &read.name, read.lookup.as_deref(), move |local| {
-            local.with_cold_tier().read_range(&name, stream_id, range.clone())
-        });
-        let cold_parts: Vec<_> = (parts.await.ok()?.into_iter())
+        let read_range =
+            move |local: LocalReader<'_>| local.with_cold_tier().read_range(&name, stream_id, range.clone());
+        let (lookup, reporter) = (read.lookup.as_deref(), ColdWaitReporter::default());
+        let parts =
+            self.read_rows_with_permit(group, &read.name, lookup, &reporter, async || Ok(()), read_range);
+        let cold_parts: Vec<_> = (parts.await.ok()?.0.into_iter())
             .filter_map(|part| match part {
                 RangePart::Cold { object, range } => Some((object, range)),
                 RangePart::Hot(_) => None,

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::cache::Cache;
 use super::local::{LocalReader, ReceiptSource};
-use super::{StoredReadError, StoredReader};
+use super::{ColdWaitReporter, StoredReadError, StoredReader};
 
 /// The most memory of a [`SearchResult`], with a producer ID of the usual length.
 const SEARCH_RESULT_BYTES: usize = MAX_RECEIPTS_PER_RECORD * size_of::<StreamOffset>() + 256;
@@ -58,11 +58,22 @@ impl StoredReader {
         &self,
         group: GroupId,
         query: &ReceiptQuery,
+        reporter: &ColdWaitReporter<'_>,
     ) -> Result<Option<(StreamOffset, bool)>, StoredReadError> {
         let local_query = query.clone();
-        let location = self
-            .read_stream_rows(group, &query.name, None, move |local| local.locate_receipt(&local_query))
-            .await?;
+        let locate_receipt = move |local: LocalReader<'_>| {
+            let location = local.locate_receipt(&local_query)?;
+            Ok((
+                location,
+                matches!(location, ReceiptLocation::Segment(segment) if local.is_segment_local(segment)),
+            ))
+        };
+        let (location, is_local) =
+            self.read_stream_rows(group, &query.name, reporter, locate_receipt).await?;
+        // This also covers the wait for another request's search.
+        if !is_local {
+            reporter.report_wait();
+        }
         let ReceiptQuery { group_epoch, stream_id, ref producer, .. } = *query;
         let producer_hash = FxBuildHasher.hash_one((&producer.id, producer.epoch));
         let key = SearchKey { group, group_epoch, location, stream_id, producer_hash };
@@ -91,8 +102,8 @@ impl StoredReader {
         }
         self.context.metrics.receipt_searches.add(1);
         let result = match location {
-            ReceiptLocation::Segment(_) => self.search_segment(group, query).await.map(Some),
-            ReceiptLocation::Unindexed => self.scan_segments(group, query).await,
+            ReceiptLocation::Segment(_) => self.search_segment(group, query, reporter).await.map(Some),
+            ReceiptLocation::Unindexed => self.scan_segments(group, query, reporter).await,
         };
         let result =
             result.inspect_err(|&error| *last_result = SearchResult::Failed { error, time: Instant::now() });
@@ -110,16 +121,21 @@ impl StoredReader {
         &self,
         group: GroupId,
         query: &ReceiptQuery,
+        reporter: &ColdWaitReporter<'_>,
     ) -> Result<(ReceiptRun, bool), StoredReadError> {
         let local_query = query.clone();
-        let permit = self.local_receipt_searches.acquire().await.expect("the semaphore is never closed");
-        let source = self
-            .read_stream_rows(group, &query.name, None, move |local| local.find_receipt(&local_query))
+        let acquire_permit =
+            async || Ok(self.local_receipt_searches.acquire().await.expect("the semaphore is never closed"));
+        let find_receipt = move |local: LocalReader<'_>| local.find_receipt(&local_query);
+        let (source, _) = self
+            .read_rows_with_permit(group, &query.name, None, reporter, acquire_permit, find_receipt)
             .await?;
-        drop(permit);
         match source {
             ReceiptSource::Hot(receipts) => Ok((receipts, false)),
-            ReceiptSource::Cold(object) => Ok((self.cold.find_receipt(group, object, query).await?, true)),
+            ReceiptSource::Cold(object) => {
+                reporter.report_wait();
+                Ok((self.cold.find_receipt(group, object, query).await?, true))
+            }
         }
     }
 
@@ -128,13 +144,14 @@ impl StoredReader {
         &self,
         group: GroupId,
         query: &ReceiptQuery,
+        reporter: &ColdWaitReporter<'_>,
     ) -> Result<Option<(ReceiptRun, bool)>, StoredReadError> {
         let mut next_segment = SegmentId(0);
         loop {
             let local_query = query.clone();
             let list_segments =
                 move |local: LocalReader<'_>| local.list_stream_segments(&local_query, next_segment);
-            let segments = self.read_stream_rows(group, &query.name, None, list_segments).await?;
+            let segments = self.read_stream_rows(group, &query.name, reporter, list_segments).await?;
             if segments.is_empty() {
                 return Ok(None);
             }

@@ -74,7 +74,7 @@ async fn merge_objects_and_keep_bytes_and_receipts_despite_lost_replies() {
         panic!("no query")
     };
     let expected_outcome = query.build_outcome(StreamOffset(4000));
-    assert_eq!(node.reader.find_receipt(GROUP, query).await, Ok(expected_outcome));
+    assert_eq!(node.reader.find_receipt(GROUP, query, Default::default()).await, Ok(expected_outcome));
 }
 
 #[tokio::test(start_paused = true)]
@@ -146,7 +146,7 @@ async fn plan_again_when_the_object_is_deleted_during_a_read() {
     let mut node = start_with_object().await;
     let (reader, read) = (node.reader.clone(), node.plan_stored_read(GROUP, StreamOffset::ZERO, 100));
     node.store.state.lock().latency = Duration::from_secs(2);
-    let mut page = Box::pin(reader.read_stored_bytes(GROUP, read, Default::default(), || ()));
+    let mut page = Box::pin(reader.read_stored_bytes(GROUP, read, Default::default(), Default::default()));
     assert!(futures::poll!(&mut page).is_pending());
     node.store.state.lock().latency = Duration::ZERO;
     node.append_bytes(100);
@@ -208,7 +208,7 @@ async fn erase_trimmed_prefix_but_keep_its_receipts() {
         panic!("no query")
     };
     let expected_outcome = query.build_outcome(StreamOffset(16));
-    assert_eq!(node.reader.find_receipt(GROUP, query).await, Ok(expected_outcome));
+    assert_eq!(node.reader.find_receipt(GROUP, query, Default::default()).await, Ok(expected_outcome));
 }
 
 #[tokio::test(start_paused = true)]
@@ -316,7 +316,7 @@ async fn merge_and_erase_offset_span_beyond_32_bits() {
                     GROUP,
                     node.plan_stored_read(GROUP, StreamOffset(sequence * APPEND_BYTES), 8),
                     Default::default(),
-                    || (),
+                    Default::default(),
                 )
                 .await;
             assert_eq!(page.unwrap().data, sequence.to_le_bytes()[..]);
@@ -327,7 +327,7 @@ async fn merge_and_erase_offset_span_beyond_32_bits() {
         panic!("no query")
     };
     let expected_outcome = query.build_outcome(StreamOffset((APPEND_COUNT - 1) * APPEND_BYTES));
-    assert_eq!(node.reader.find_receipt(GROUP, query).await, Ok(expected_outcome));
+    assert_eq!(node.reader.find_receipt(GROUP, query, Default::default()).await, Ok(expected_outcome));
 }
 
 /// Returns a node whose stream has the secret in each of `object_count` objects, which are never merged.

@@ -403,7 +403,7 @@ impl TestNode {
                 group,
                 self.plan_stored_read(group, StreamOffset(offset as u64), max_bytes),
                 Default::default(),
-                || (),
+                Default::default(),
             )
             .await?;
         assert!(page.offset == StreamOffset(offset as u64) && !page.data.is_empty());

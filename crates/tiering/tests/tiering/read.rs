@@ -90,13 +90,17 @@ async fn follow_range_that_moves_after_planning() {
     let read = node.plan_stored_read(GROUP, StreamOffset::ZERO, 1000);
     node.drain_to_store().await;
     assert_eq!(
-        node.reader.read_stored_bytes(GROUP, read.clone(), Default::default(), || ()).await.unwrap().data,
+        node.reader
+            .read_stored_bytes(GROUP, read.clone(), Default::default(), Default::default())
+            .await
+            .unwrap()
+            .data,
         node.contents[0]
     );
     node.shard.apply_operation(GROUP, Operation::Delete);
     node.drain_to_store().await;
     assert_eq!(
-        node.reader.read_stored_bytes(GROUP, read, Default::default(), || ()).await,
+        node.reader.read_stored_bytes(GROUP, read, Default::default(), Default::default()).await,
         Err(StoredReadError::Replan)
     );
 }
@@ -157,7 +161,9 @@ async fn return_original_offset_for_every_earlier_sequence() {
     node.shard.write_checkpoint();
     for (sequence, &expected_offset) in node.end_offsets[0].iter().enumerate() {
         let outcome = match node.send_append(GROUP, sequence as u64, "retry".into()) {
-            WriteResult::NeedsReceipt(query) => node.reader.find_receipt(GROUP, query).await.unwrap(),
+            WriteResult::NeedsReceipt(query) => {
+                node.reader.find_receipt(GROUP, query, Default::default()).await.unwrap()
+            }
             WriteResult::Outcome(outcome) => outcome,
             WriteResult::NeedsArchive => panic!("no stream is archived"),
         };
@@ -173,7 +179,7 @@ async fn resend_appends(node: &TestNode, sequences: std::ops::Range<usize>) -> R
         let result = node.send_append(GROUP, sequence as u64, "retry".into());
         let WriteResult::NeedsReceipt(query) = result else { panic!("unexpected {result:?}") };
         let expected_outcome = query.build_outcome(node.end_offsets[0][sequence]);
-        assert_eq!(node.reader.find_receipt(GROUP, query).await?, expected_outcome);
+        assert_eq!(node.reader.find_receipt(GROUP, query, Default::default()).await?, expected_outcome);
         Ok(())
     });
     join_all(lookups).await.into_iter().collect()
@@ -267,7 +273,7 @@ async fn run_large_receipt_searches_one_after_another() {
     }
     node.drain_to_store().await;
     let retry_append = async |index| match node.shard.apply_operation(GROUP, build_append(index, 0)) {
-        WriteResult::NeedsReceipt(query) => node.reader.find_receipt(GROUP, query).await,
+        WriteResult::NeedsReceipt(query) => node.reader.find_receipt(GROUP, query, Default::default()).await,
         result => panic!("unexpected {result:?}"),
     };
     retry_append(20).await.unwrap();
@@ -366,7 +372,7 @@ async fn bound_decode_tasks_of_expired_reads_and_let_later_reads_wait_for_them()
     let reader = StoredReader::new(node.create_context_with_executor(build_config(), executor.clone()));
     let read_page = || {
         let read = node.plan_stored_read(GROUP, StreamOffset::ZERO, 1 << 20);
-        reader.read_stored_bytes(GROUP, read, RequestContext::default(), || ())
+        reader.read_stored_bytes(GROUP, read, RequestContext::default(), Default::default())
     };
     let run_tasks = async |is_due: &dyn Fn(Priority) -> bool| {
         loop {
@@ -401,7 +407,7 @@ async fn leave_a_thread_free_beside_receipt_searches_in_local_segments() {
     let executor = Arc::new(QueueingExecutor::default());
     let reader = StoredReader::new(node.create_context_with_executor(build_config(), executor.clone()));
     let mut lookups = pin!(join_all((0..PRODUCER_COUNT).map(|index| match append(index, 0) {
-        WriteResult::NeedsReceipt(query) => reader.find_receipt(GROUP, query),
+        WriteResult::NeedsReceipt(query) => reader.find_receipt(GROUP, query, Default::default()),
         result => panic!("unexpected {result:?}"),
     })));
     let mut task_counts = Vec::new();
@@ -438,7 +444,9 @@ async fn send_fenced_retry(
     sequence: u64,
 ) -> Result<Option<u64>, StoredReadError> {
     let outcome = match node.shard.apply_operation(GROUP, build_writer_append(epoch, sequence)) {
-        WriteResult::NeedsReceipt(query) => node.reader.find_receipt(GROUP, query).await?,
+        WriteResult::NeedsReceipt(query) => {
+            node.reader.find_receipt(GROUP, query, Default::default()).await?
+        }
         WriteResult::Outcome(outcome) => outcome,
         WriteResult::NeedsArchive => panic!("no stream is archived"),
     };
@@ -579,13 +587,22 @@ async fn report_no_fenced_retry_as_unstored_if_its_rows_are_removed_before_the_l
     let WriteResult::NeedsReceipt(query) = result else { panic!("unexpected {result:?}") };
     let expected_outcome = query.build_outcome(node.end_offsets[0][0]);
     assert!(matches!(expected_outcome, Outcome::Rejected(StreamError::StaleEpoch { .. })));
-    assert_eq!(node.reader.find_receipt(GROUP, query.clone()).await, Ok(expected_outcome));
+    assert_eq!(
+        node.reader.find_receipt(GROUP, query.clone(), Default::default()).await,
+        Ok(expected_outcome)
+    );
 
     node.shard.apply_operation(GROUP, Operation::Delete);
     node.shard.write_checkpoint();
-    assert_eq!(node.reader.find_receipt(GROUP, query.clone()).await, Err(StoredReadError::Replan));
+    assert_eq!(
+        node.reader.find_receipt(GROUP, query.clone(), Default::default()).await,
+        Err(StoredReadError::Replan)
+    );
 
     // A removed replica has no checkpoint, like this one.
     let empty_node = TestNode::start(1, build_config());
-    assert_eq!(empty_node.reader.find_receipt(GROUP, query).await, Err(StoredReadError::Replan));
+    assert_eq!(
+        empty_node.reader.find_receipt(GROUP, query, Default::default()).await,
+        Err(StoredReadError::Replan)
+    );
 }

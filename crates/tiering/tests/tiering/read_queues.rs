@@ -39,7 +39,7 @@ async fn time_read(
 ) -> (Result<usize, StoredReadError>, u128) {
     let (read, start_time) =
         (node.plan_stored_read(GroupId(0), StreamOffset::ZERO, max_bytes), Instant::now());
-    let result = node.reader.read_stored_bytes(GROUP, read, context, || ()).await;
+    let result = node.reader.read_stored_bytes(GROUP, read, context, Default::default()).await;
     assert!(result.iter().all(|page| node.contents[0].starts_with(&page.data)));
     (result.map(|page| page.data.len()), start_time.elapsed().as_millis())
 }
@@ -122,7 +122,15 @@ async fn serve_local_pages_beside_waiting_cold_reads_and_report_only_cold_pages(
     let read_page = async |offset| {
         let read = node.plan_stored_read(GROUP, StreamOffset(offset), 100);
         let count_report = || report_count.set(report_count.get() + 1);
-        let result = node.reader.read_stored_bytes(GROUP, read, build_initial_context(1), count_report).await;
+        let result = node
+            .reader
+            .read_stored_bytes(
+                GROUP,
+                read,
+                build_initial_context(1),
+                tailwater_tiering::ColdWaitReporter::new(count_report),
+            )
+            .await;
         (result.is_ok(), start_time.elapsed())
     };
     let results = join_all(std::iter::repeat_n(0, 1000).chain([100]).map(&read_page)).await;

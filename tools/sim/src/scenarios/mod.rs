@@ -115,6 +115,7 @@ pub const SCENARIOS: &[Scenario] = &[
         run: || archive::loss::run_outdated_survivor().boxed_local(),
     },
     Scenario { name: "archive-lookup-flood", run: || archive::fairness::run_lookup_flood().boxed_local() },
+    Scenario { name: "archive-stall-flood", run: || archive::stall::run_stall_flood().boxed_local() },
     Scenario { name: "archive-bursts", run: || archive::bursts::run_bursts().boxed_local() },
     Scenario { name: "archive-expiry", run: || archive::lifecycle::run_punctual_expiry().boxed_local() },
     Scenario { name: "archive-missed-passes", run: || archive::timers::run_missed_passes().boxed_local() },

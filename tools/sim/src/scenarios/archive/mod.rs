@@ -4,6 +4,7 @@ pub(super) mod bursts;
 pub(super) mod fairness;
 pub(super) mod lifecycle;
 pub(super) mod loss;
+pub(super) mod stall;
 pub(super) mod timers;
 
 use std::rc::Rc;
