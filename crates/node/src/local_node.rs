@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
@@ -181,10 +181,19 @@ impl LocalNode {
         addresses: &[String],
         request: &ControlRequest,
     ) -> Vec<io::Result<T>> {
-        let calls = stream::iter(0..addresses.len())
-            .map(|index| async move { (index, self.call_node(&addresses[index], request).await) });
-        let results: BTreeMap<_, _> = calls.buffer_unordered(MAX_CONCURRENT_CALLS).collect().await;
+        let results: BTreeMap<_, _> = self.stream_calls(addresses, request).collect().await;
         results.into_values().collect()
+    }
+
+    /// Like [`Self::call_nodes`], but yields each result when it arrives, with its index in `addresses`.
+    pub fn stream_calls<T: DeserializeOwned>(
+        &self,
+        addresses: &[String],
+        request: &ControlRequest,
+    ) -> impl Stream<Item = (usize, io::Result<T>)> {
+        let calls = stream::iter(0..addresses.len())
+            .map(move |index| async move { (index, self.call_node(&addresses[index], request).await) });
+        calls.buffer_unordered(MAX_CONCURRENT_CALLS)
     }
 }
 

@@ -341,9 +341,7 @@ fn serve_soon_after_power_loss_and_node_crash() {
     check_service_after_power_loss_and_node_fault(false);
 }
 
-/// Expected to fail. See journal/bugs/silent-member-delays-permit.md.
 #[test]
-#[should_panic(expected = "reads still wait 6 s after the node's fault")]
 fn serve_soon_after_power_loss_and_node_pause() {
     check_service_after_power_loss_and_node_fault(true);
 }

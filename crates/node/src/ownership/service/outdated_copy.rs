@@ -4,8 +4,10 @@
 //! are probably as old, and only their voters have not published since. So the whole cluster is superseded.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tailwater_tiering::{BranchId, UploadHistory};
 use tailwater_types::{GroupId, NodeId};
@@ -29,6 +31,8 @@ pub(crate) struct DirectoryReport {
     /// Another node may have the address of a stopped member.
     node_id: NodeId,
 }
+
+type DirectoryReports = BTreeMap<NodeId, Option<DirectoryReport>>;
 
 impl OwnershipService {
     /// Answers [`ControlRequest::CheckOutdated`].
@@ -69,7 +73,16 @@ impl OwnershipService {
     }
 
     /// Returns the report of each reachable member, or `None` for one that is starting.
-    pub(super) async fn collect_directory_reports(&self) -> BTreeMap<NodeId, Option<DirectoryReport>> {
+    pub(super) async fn collect_directory_reports(&self) -> DirectoryReports {
+        self.collect_reports_until(|_| false).await
+    }
+
+    /// Like [`Self::collect_directory_reports`], but returns once `is_sufficient` accepts the reports so far. They have
+    /// `None` for each member whose call is outstanding.
+    async fn collect_reports_until(
+        &self,
+        is_sufficient: impl Fn(&DirectoryReports) -> bool,
+    ) -> DirectoryReports {
         let (map, own_node) = (self.cluster.get_map(), self.node.config.node_id);
         let (peers, addresses): (Vec<_>, Vec<_>) = (map.iter_members().filter(|&(node, _)| node != own_node))
             .map(|(node, member)| {
@@ -77,12 +90,20 @@ impl OwnershipService {
             })
             .unzip();
         let request = ControlRequest::CheckOutdated(self.cluster.descriptor.cluster_id);
-        let results = self.node.call_nodes::<Option<DirectoryReport>>(&addresses, &request).await;
-        let reports = peers.into_iter().zip(results).filter_map(|(node, result)| Some((node, result.ok()?)));
-        reports
-            .filter(|(node, report)| report.as_ref().is_none_or(|report| report.node_id == *node))
-            .chain([(own_node, Some(self.build_directory_report()))])
-            .collect()
+        let mut results = pin!(self.node.stream_calls::<Option<DirectoryReport>>(&addresses, &request));
+        let mut reports: DirectoryReports = peers.iter().map(|&node| (node, None)).collect();
+        loop {
+            reports.insert(own_node, Some(self.build_directory_report()));
+            if is_sufficient(&reports) {
+                return reports;
+            }
+            let Some((index, result)) = results.next().await else { return reports };
+            let node = peers[index];
+            match result.ok().filter(|report| report.as_ref().is_none_or(|report| report.node_id == node)) {
+                Some(report) => reports.insert(node, report),
+                None => reports.remove(&node),
+            };
+        }
     }
 
     /// Returns whether a majority of some group's voters is outdated, or `None` while a pending check may show that.
@@ -104,34 +125,30 @@ impl OwnershipService {
                 has_valid_position(&branch_ids) || (check.is_outdated() && check.is_stale_by_observer()),
             );
         }
-        let list_outdated_groups = |report: Option<DirectoryReport>| {
-            let SuspectedReplicas { groups, branch_ids } = report?.suspected_replicas?;
-            Some(if has_valid_position(&branch_ids) { groups } else { BTreeSet::new() })
-        };
-        let reports = self.collect_directory_reports().await.into_iter();
-        let outdated_groups: BTreeMap<_, _> =
-            reports.map(|(node, report)| (node, list_outdated_groups(report))).collect();
-        // Stopping an outdated voter must not end the refusal.
-        let counts_unreachable = self.ownership.get_serving_permit() == ServingPermit::Denied;
-        let is_outdated = |group: GroupId, node: &NodeId| match outdated_groups.get(node) {
-            Some(groups) => groups.as_ref().map(|groups| groups.contains(&group)),
-            None => Some(counts_unreachable),
-        };
         let leader_reports = self.cluster.collect_cached_reports().unwrap_or_default().into_values();
         let led_groups: BTreeSet<_> =
             leader_reports.flat_map(|report| report.groups).map(|report| report.group).collect();
-        let map = self.cluster.get_map();
-        let has_majority = |counts_pending: bool| {
+        let has_majority = |reports: &DirectoryReports, counts_pending: bool| {
+            // Stopping an outdated voter must not end the refusal.
+            let counts_unreachable = self.ownership.get_serving_permit() == ServingPermit::Denied;
+            let is_outdated = |group: GroupId, node: &NodeId| {
+                let Some(report) = reports.get(node) else { return counts_unreachable };
+                let suspected = report.as_ref().and_then(|report| report.suspected_replicas.as_ref());
+                suspected.map_or(counts_pending, |SuspectedReplicas { groups, branch_ids }| {
+                    groups.contains(&group) && has_valid_position(branch_ids)
+                })
+            };
+            let map = self.cluster.get_map();
             map.iter_groups().any(|(group, placement)| {
-                let voters = placement.voters.iter();
-                let outdated_count =
-                    voters.filter(|node| is_outdated(group, node).unwrap_or(counts_pending)).count();
+                let outdated_count = placement.voters.iter().filter(|node| is_outdated(group, node)).count();
                 group != map.get_metadata_group()
                     && !led_groups.contains(&group)
                     && 2 * outdated_count > placement.voters.len()
             })
         };
-        let is_found = has_majority(false);
-        (is_found || !has_majority(true)).then_some(is_found)
+        // A silent member delays only a decision that its report could change.
+        let reports = self.collect_reports_until(|reports| !has_majority(reports, true)).await;
+        let is_found = has_majority(&reports, false);
+        (is_found || !has_majority(&reports, true)).then_some(is_found)
     }
 }
