@@ -150,9 +150,11 @@ impl HealthMonitor {
             if health.load.can_shed_leaderships() { Slowness::Severe } else { Slowness::Moderate };
         let may_eject = |slowness| ejectable_level.is_some_and(|level| slowness >= level.max(min_level));
         let impairment = health.assessor.assess_health(&shards, may_eject, elapsed);
-        // A node without replicas gets no heartbeats.
-        let is_cut_off =
-            shards.iter().all(|shard| shard.replica_count == 0) && self.cluster.are_reports_unanswered();
+        // A node without replicas gets no heartbeats, nor does the only voter of the metadata group.
+        let replica_count: usize = shards.iter().map(|shard| shard.replica_count).sum();
+        let is_cut_off = replica_count
+            <= usize::from(self.cluster.is_coordinator() && !self.cluster.has_other_replicas())
+            && self.cluster.are_reports_unanswered();
         let impairment = if is_cut_off { Some(Impairment::CutOff) } else { impairment };
         health.load.update_limits(
             &shards,

@@ -186,24 +186,27 @@ fn become_ready_as_recovered_coordinator_without_stream_replicas() {
     });
 }
 
-/// See journal/bugs/isolated-sole-coordinator-stays-ready.md.
 #[test]
-#[should_panic(expected = "the isolated coordinator stays ready")]
 fn become_unready_as_isolated_sole_coordinator_without_stream_replicas() {
     run_test(async |mut launcher| {
-        let mut processes = launcher.start_nodes(&Default::default());
+        let machines = Default::default();
+        let mut processes = launcher.start_nodes(&machines);
         processes[0].node.initialize_cluster(1, Some(1)).await.unwrap();
         sleep(Duration::from_secs(30)).await;
         let status = processes[0].node.get_cluster_status().await;
         let index = status.coordinator.unwrap() as usize - 1;
         assert_eq!(status.nodes[index].replica_count, 0);
         let coordinator = processes.remove(index);
+        assert_eq!(coordinator.node.find_unready_cause().await, None);
         drop(processes);
         sleep(Duration::from_secs(30)).await;
         assert!(
             coordinator.node.find_unready_cause().await.is_some(),
             "the isolated coordinator stays ready"
         );
+        let other_index = (index + 1) % 3;
+        let _other = launcher.start_node(other_index as u32 + 1, &machines[other_index]).unwrap();
+        wait_until(async || coordinator.is_ready().await).await;
     });
 }
 

@@ -73,6 +73,7 @@ impl ClusterAgent {
                         && self.node.addresses.find_address(source).as_ref() != Some(&report.address) => {}
                 Ok(ClusterMessage::Report { report, map_checksum, endpoint, route_version, .. }) => {
                     if self.cluster.is_coordinator() {
+                        self.record_answer(source);
                         self.routes.collect_routes(source, &report, endpoint, route_version);
                     }
                     self.answer_report(source, report, map_checksum)
@@ -161,7 +162,9 @@ impl ClusterAgent {
                 self.health.get_impairment(),
                 self.health.is_severely_slow(),
             );
-            if destination != self.node.config.node_id {
+            // A sole voter stays the coordinator while it is cut off, so only other nodes' reports answer its own.
+            let needs_peer = !self.cluster.has_other_replicas() && map.iter_members().nth(1).is_some();
+            if destination != self.node.config.node_id || needs_peer {
                 self.cluster.unanswered_report_count.fetch_add(1, Ordering::Relaxed);
             } else if self.cluster.find_coordinator() == Some(destination) {
                 self.cluster.unanswered_report_count.store(0, Ordering::Relaxed);
