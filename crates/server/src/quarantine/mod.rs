@@ -83,7 +83,7 @@ pub(crate) fn quarantine_corrupt_replicas(disk: &LocalDisk) -> anyhow::Result<()
         if !matches!(read_replica_count(disk), Ok(Some(2..))) {
             remove_corruption_file()?;
             bail!(
-                "the data directory is damaged and no other node has a copy; it was left unchanged: {}",
+                "the data directory is damaged and no other node has a copy; nothing was discarded: {}",
                 String::from_utf8_lossy(&message).trim_end()
             );
         }
