@@ -11,12 +11,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailwater_replication::{DependentCounts, GroupStatus};
-use tailwater_tiering::{BranchId, OwnerRecords, TieringContext, get_transfer_timeout};
+use tailwater_tiering::{BranchId, OwnerHeartbeat, OwnerRecords, TieringContext, get_transfer_timeout};
 use tailwater_trust::{
-    BucketEvidence, DirectoryOrigin, DirectoryState, Evidence, PositionComparison, PublishedGenerations,
-    RunPosition, Successor, Verdict, decide_replica_trust,
+    BranchKey, BranchPositions, BucketEvidence, DirectoryOrigin, DirectoryState, Evidence,
+    PositionComparison, RunPosition, Successor, Verdict, decide_replica_trust,
 };
-use tailwater_types::{GroupId, Trust, WalPosition};
+use tailwater_types::{GroupId, NodeId, Trust, WalPosition};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::ClusterView;
@@ -64,6 +64,11 @@ impl Progress {
 
     fn needs_bucket(&self) -> bool {
         self.dependents.state.is_some() || self.dependents.provisional_count > 0
+    }
+
+    /// The final verdict on a lost replica ends too if its branch is discarded.
+    fn may_change_verdict(&self) -> bool {
+        self.needs_bucket() || self.dependents.successors.has_voter()
     }
 }
 
@@ -151,7 +156,7 @@ impl DirectoryCheck {
         let mut max_duration = FIRST_ANSWER_TIMEOUT;
         while self.apply_verdict().await {
             self.remove_unused_verdicts().await;
-            if !self.progress.lock().needs_bucket() {
+            if !self.progress.lock().may_change_verdict() {
                 sleep(POLL_INTERVAL).await;
             } else if let Ok((comparison, branch_ids)) = timeout(max_duration, &mut request).await {
                 self.evidence.lock().bucket = BucketEvidence::Answered(comparison);
@@ -213,7 +218,7 @@ impl DirectoryCheck {
         // A lost claim may have replaced the file since it was read.
         let is_saved = self.progress.lock().has_saved && successors == self.evidence.lock().saved_successors;
         if !dependents.successors.is_empty() && !is_saved {
-            if !dependents.successors.voter.is_empty() {
+            if dependents.successors.has_voter() {
                 tracing::warn!("this node has served from a later data directory");
             }
             self.progress.lock().dependents.has_successor |= dependents.has_successor;
@@ -295,7 +300,10 @@ impl DirectoryCheck {
 
     /// Returns whether the next run would find evidence against the directory. Also starts to replace that evidence.
     pub(crate) async fn has_remaining_evidence(&self) -> bool {
-        if self.progress.lock().needs_bucket() || has_saved_successor(&self.evidence.lock()) || self.is_copy()
+        // A listed verdict concerns only replicas that have not been recovered, and may never be replaced.
+        if self.progress.lock().needs_bucket()
+            || self.is_copy()
+            || RunHistory::has_unlisted_successor(&self.node).await
         {
             return true;
         }
@@ -315,14 +323,19 @@ impl DirectoryCheck {
         if !delay.is_zero() {
             sleep(delay).await;
         }
-        let (comparison, records) = self.compare_positions().await;
-        let max_duration = get_transfer_timeout(0) * (records.len() as u32 + 1);
-        let generations = timeout(max_duration, self.position_records.load_generations(&records)).await;
-        let branch_ids = records.iter().map(|record| record.branch_id).collect();
-        (PositionComparison { generations: generations.unwrap_or_default(), ..comparison }, branch_ids)
+        let (mut comparison, mut records) = self.compare_positions().await;
+        records.sort_by_key(|record| record.branch_id.0);
+        for records in records.chunk_by(|first, second| first.branch_id == second.branch_id) {
+            let max_duration = get_transfer_timeout(0) * (records.len() as u32 + 1);
+            let generations = timeout(max_duration, self.position_records.load_generations(records)).await;
+            let is_complete = records.iter().any(|record| record.is_complete);
+            let positions = BranchPositions { is_complete, generations: generations.unwrap_or_default() };
+            comparison.valid_branches.insert(records[0].branch_id.0, positions);
+        }
+        (comparison, records.iter().map(|record| record.branch_id).collect())
     }
 
-    /// Waits until the bucket answers. Returns the comparison without its generations, and the lacked valid positions.
+    /// Waits until the bucket answers. Returns the comparison without `valid_branches`, and the lacked valid positions.
     ///
     /// Another copy of the cluster publishes positions too. They stop counting once a coordinator has announced an
     /// uncontested heartbeat that lacks their branch, which takes a forced recovery or the claim of a contested bucket.
@@ -340,18 +353,45 @@ impl DirectoryCheck {
         }
         let published_count = records.len();
         records.retain(|record| self.run_history.lacks_position(run_id, record.position));
+        let mut branches: BTreeSet<_> = records.iter().map(|record| record.branch_id.0).collect();
+        branches.extend(self.evidence.lock().saved_successors.branch_voters.keys());
+        let heartbeat = self.ownership.get_uncontested_heartbeat();
         let comparison = PositionComparison {
+            is_uncontested: heartbeat.is_some(),
             lacks_any_position: !records.is_empty(),
-            has_own_position: records.len() < published_count
-                && !records.iter().any(|record| record.is_complete),
+            has_own_position: records.len() < published_count,
+            discarded_branches: self.find_discarded_branches(branches, heartbeat).await,
             ..PositionComparison::default()
         };
-        if let Some(heartbeat) = self.ownership.get_uncontested_heartbeat().filter(|_| !records.is_empty())
-            && let Ok((heartbeat_chain, _)) = OwnerRecords::new(&self.tiering).load_heartbeat(heartbeat).await
-        {
-            records.retain(|record| heartbeat_chain.history.contains_branch(record.branch_id));
+        records.retain(|record| !comparison.discarded_branches.contains(&record.branch_id.0));
+        (comparison, records)
+    }
+
+    /// Returns those of `branches` that the history of `heartbeat` lacks.
+    async fn find_discarded_branches(
+        &self,
+        mut branches: BTreeSet<BranchKey>,
+        heartbeat: Option<OwnerHeartbeat>,
+    ) -> BTreeSet<BranchKey> {
+        let Some(heartbeat) = heartbeat.filter(|_| !branches.is_empty()) else {
+            return BTreeSet::new();
+        };
+        let result = OwnerRecords::new(&self.tiering).load_heartbeat(heartbeat).await;
+        match (result, &self.evidence.lock().bucket) {
+            (Ok((chain, _)), _) => {
+                branches.retain(|&branch| !chain.history.contains_branch(BranchId(branch)))
+            }
+            // The coordinator deletes each heartbeat after the next one, which revives no branch.
+            (Err(_), BucketEvidence::Answered(earlier)) => branches.clone_from(&earlier.discarded_branches),
+            (Err(_), _) => branches.clear(),
         }
-        (PositionComparison { lacks_valid_position: !records.is_empty(), ..comparison }, records)
+        branches
+    }
+
+    /// Returns the branch of each position that `node` has published.
+    pub(crate) async fn list_published_branches(&self, node: NodeId) -> Result<Vec<BranchId>, String> {
+        let records = self.position_records.list_published_positions(node, get_transfer_timeout(0)).await?;
+        Ok(records.iter().map(|record| record.branch_id).collect())
     }
 
     /// Returns the positions of this node's other directories that its observers know.
@@ -395,10 +435,18 @@ impl DirectoryCheck {
             progress.needs_bucket()
                 && (evidence.awaits_observers || matches!(evidence.bucket, BucketEvidence::Pending))
         };
-        while has_begun() && Instant::now() < deadline {
+        while (has_begun() || self.may_have_discarded_voter()) && Instant::now() < deadline {
             sleep(LOCAL_POLL_INTERVAL).await;
         }
-        self.apply_verdict().await && self.progress.lock().dependents.provisional_count > 0
+        self.apply_verdict().await
+            && (self.progress.lock().dependents.provisional_count > 0 || self.may_have_discarded_voter())
+    }
+
+    /// Returns whether a verdict precedes the announcement that may have discarded its branch.
+    fn may_have_discarded_voter(&self) -> bool {
+        let is_uncontested = self.ownership.get_uncontested_heartbeat().is_some();
+        let is_compared = matches!(&self.evidence.lock().bucket, BucketEvidence::Answered(comparison) if comparison.is_uncontested);
+        is_uncontested && !is_compared && self.progress.lock().dependents.successors.has_voter()
     }
 
     pub(crate) fn get_origin(&self) -> DirectoryOrigin {
@@ -455,8 +503,8 @@ impl DirectoryCheck {
     /// Returns whether there is evidence of a later directory. Waits until the bucket answers.
     pub(crate) async fn find_outdated(&self) -> bool {
         let (comparison, _) = self.collect_evidence(Duration::ZERO).await;
-        let lacks_position = comparison.lacks_valid_position;
-        if lacks_position && matches!(comparison.generations, PublishedGenerations::Unreadable) {
+        let lacks_position = !comparison.valid_branches.is_empty();
+        if comparison.has_unreadable_generations() {
             return true;
         }
         let evidence =

@@ -48,7 +48,8 @@ fn match_golden_layouts() {
         .trace_type::<OwnerHeartbeat>("file last-heartbeat")
         .trace_type::<Vec<WalPosition>>("file obsolete-positions")
         .trace_type::<ReplicaGenerations>("file outdated")
-        .trace_type::<SuccessorGenerations>("file outdated, version 2")
+        .trace_type::<(ReplicaGenerations, ReplicaGenerations)>("file outdated, version 2")
+        .trace_type::<SuccessorGenerations>("file outdated, version 3")
         .trace_type::<HeartbeatChain>("heartbeat chain");
     crate::clean_stop::trace_layouts(&mut tracer);
     crate::cluster::trace_layouts(&mut tracer);

@@ -1,6 +1,6 @@
 //! Decides which groups need a new epoch, and which replica of each survives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
@@ -72,6 +72,18 @@ impl GroupRecovery {
         find_kept_index_of_outdated_logs(&best.membership, logs) < Some(kept_index)
     }
 
+    /// Returns whether the group lacks a quorum only until its unreachable voters start on empty disks.
+    pub(crate) fn needs_only_empty_disks(&self, reports: &Reports) -> bool {
+        let find_replica = |node| reports.get(&node)?.get(&self.group);
+        let Some(best) = find_replica(self.survivor).filter(|_| !self.has_quorum) else { return false };
+        let get_saved_trust = |node| {
+            let replica = find_replica(node).filter(|replica| replica.epoch >= best.epoch);
+            Some(replica.map_or(Trust::Lost, |replica| replica.saved_trust))
+        };
+        self.missing_voters.iter().any(|node| !reports.contains_key(node))
+            && can_elect_unanimously(&best.membership, get_saved_trust)
+    }
+
     /// Returns the survivor, and each other replica whose log may not be a prefix of the survivor's.
     pub(crate) fn list_distinct_logs<'a>(&self, reports: &'a Reports) -> Vec<(NodeId, &'a ReplicaReport)> {
         let may_diverge = |replica: &ReplicaReport| {
@@ -89,6 +101,17 @@ impl RecoveryPlan {
     /// Returns the sum of the groups' [`GroupRecovery::unconfirmed`].
     pub fn count_unconfirmed(&self) -> OperationCounts {
         self.groups.iter().map(|group| group.unconfirmed).sum()
+    }
+
+    /// Returns the nodes that have an original but outdated replica of a group whose operations leave the log.
+    pub(crate) fn list_cutting_nodes(&self, reports: &Reports) -> BTreeSet<NodeId> {
+        let cut_groups = self.groups.iter().filter(|planned| planned.unconfirmed.operation_count > 0);
+        let is_outdated =
+            |replica: &ReplicaReport| replica.evidence.is_outdated && replica.saved_trust != Trust::Lost;
+        let has_outdated_replica = |replicas: &BTreeMap<_, _>| {
+            cut_groups.clone().filter_map(|planned| replicas.get(&planned.group)).any(is_outdated)
+        };
+        reports.iter().filter(|(_, replicas)| has_outdated_replica(replicas)).map(|(&node, _)| node).collect()
     }
 
     /// `own_node` must be in `reports`. It takes the groups whose nodes are all unreachable.

@@ -4,7 +4,7 @@ use std::io;
 
 use parking_lot::Mutex;
 use tailwater_storage::{Disk, FileFormat, WalPosition};
-use tailwater_trust::{Successor, SuccessorGenerations};
+use tailwater_trust::{ReplicaGenerations, Successor, SuccessorGenerations, merge_generations};
 use tailwater_types::{ClusterVersion, Priority, RunId};
 
 use crate::local_node::LocalNode;
@@ -19,8 +19,10 @@ pub(crate) const OUTDATED_PATH: &str = "outdated";
 pub(crate) const OBSOLETE_POSITIONS_PATH: &str = "obsolete-positions";
 const OBSOLETE_POSITIONS_FORMAT: FileFormat = FileFormat { magic: *b"TWOP", ..FORMAT };
 pub(crate) const GENERATIONS_FORMAT: FileFormat = FileFormat { magic: *b"TWRG", ..FORMAT };
-/// Has [`SuccessorGenerations`], since [`ClusterVersion::RELEASE_0_4`]. The earlier format has only those of a voter.
+/// Has the generations of a voter and of a claimant, since [`ClusterVersion::RELEASE_0_4`]. The earlier format has only the first.
 const SUCCESSORS_FORMAT: FileFormat = FileFormat { version: 2, ..GENERATIONS_FORMAT };
+/// Has [`SuccessorGenerations`], since [`ClusterVersion::RELEASE_0_4_REPAIRS`].
+const BRANCHES_FORMAT: FileFormat = FileFormat { version: 3, ..GENERATIONS_FORMAT };
 /// Exceeds the runs of a crash loop, which publish no position.
 const MAX_RUN_COUNT: usize = 4096;
 /// A [`FORMAT`] value of two fixed-width numbers.
@@ -65,9 +67,10 @@ fn decode_slot(slot: &[u8]) -> Option<WalPosition> {
 }
 
 fn decode_outdated(content: &[u8]) -> (SuccessorGenerations, Successor) {
-    let earlier =
-        GENERATIONS_FORMAT.decode(content).map(|voter| SuccessorGenerations { voter, ..Default::default() });
-    match earlier.or_else(|_| SUCCESSORS_FORMAT.decode(content)) {
+    let earlier = (GENERATIONS_FORMAT.decode(content).map(|voter| (voter, ReplicaGenerations::new())))
+        .or_else(|_| SUCCESSORS_FORMAT.decode(content))
+        .map(|(voter, claimant)| SuccessorGenerations { voter, claimant, ..Default::default() });
+    match earlier.or_else(|_| BRANCHES_FORMAT.decode(content)) {
         Ok(successors) => (successors, Successor::None),
         Err(_) if is_stop_record(content) => (Default::default(), Successor::Claimant),
         Err(_) => (Default::default(), Successor::Voter),
@@ -76,12 +79,16 @@ fn decode_outdated(content: &[u8]) -> (SuccessorGenerations, Successor) {
 
 /// Returns `None` if only the lost stop record can represent `successors` at `version`.
 fn encode_outdated(successors: &SuccessorGenerations, version: ClusterVersion) -> Option<Vec<u8>> {
-    if version >= ClusterVersion::RELEASE_0_4 {
-        return Some(SUCCESSORS_FORMAT.encode(successors));
+    if version >= ClusterVersion::RELEASE_0_4_REPAIRS {
+        return Some(BRANCHES_FORMAT.encode(successors));
     }
-    let mut generations = successors.voter.clone();
-    tailwater_trust::merge_generations(&mut generations, &successors.claimant);
-    (!successors.voter.is_empty()).then(|| GENERATIONS_FORMAT.encode(&generations))
+    let mut generations = ReplicaGenerations::new();
+    successors.iter_voters().for_each(|voter| merge_generations(&mut generations, voter));
+    if version >= ClusterVersion::RELEASE_0_4 {
+        return Some(SUCCESSORS_FORMAT.encode(&(generations, &successors.claimant)));
+    }
+    merge_generations(&mut generations, &successors.claimant);
+    successors.has_voter().then(|| GENERATIONS_FORMAT.encode(&generations))
 }
 
 impl RunHistory {
@@ -135,7 +142,7 @@ impl RunHistory {
     pub async fn save_outdated(node: &LocalNode, successors: &SuccessorGenerations) {
         let disk = node.environment.disk.clone();
         let content = encode_outdated(successors, node.versions.get_cluster_version());
-        let (is_empty, has_voter) = (successors.is_empty(), !successors.voter.is_empty());
+        let (is_empty, has_voter) = (successors.is_empty(), successors.has_voter());
         let save = move || {
             if is_empty {
                 return set_flag_file(&*disk, OUTDATED_PATH, false);
@@ -150,6 +157,16 @@ impl RunHistory {
             }
         };
         node.environment.executor.run(Priority::Checkpoint, save).await;
+    }
+
+    /// Returns whether the next run may find a verdict against every replica in [`OUTDATED_PATH`].
+    pub async fn has_unlisted_successor(node: &LocalNode) -> bool {
+        let disk = node.environment.disk.clone();
+        match node.environment.executor.run(Priority::Checkpoint, move || disk.read_file(OUTDATED_PATH)).await
+        {
+            Ok(content) => content.is_some_and(|content| decode_outdated(&content).1 != Successor::None),
+            Err(_) => true,
+        }
     }
 
     /// Saves that this directory has replaced the one with `position`, and so no longer lacks it.
@@ -218,6 +235,18 @@ mod tests {
         let content = encode_outdated(&mixed, ClusterVersion::FIRST_GATED).unwrap();
         assert_eq!(decode_outdated(&content).0.voter.into_keys().collect::<Vec<_>>(), [1, 2].map(GroupId));
         assert_eq!(decode_outdated(&[]), (Default::default(), Successor::Voter));
+    }
+
+    #[test]
+    fn save_branches_only_at_version_9() {
+        let voter = ReplicaGenerations::from([(GroupId(1), (0, LogIndex(5)))]);
+        let successors =
+            SuccessorGenerations { branch_voters: [(7, voter.clone())].into(), ..Default::default() };
+        let reload = |version| decode_outdated(&encode_outdated(&successors, version).unwrap()).0;
+        assert_eq!(reload(ClusterVersion::RELEASE_0_4_REPAIRS), successors);
+        for version in [ClusterVersion::FIRST_GATED, ClusterVersion::RELEASE_0_4_FINAL] {
+            assert_eq!(reload(version), SuccessorGenerations { voter: voter.clone(), ..Default::default() });
+        }
     }
 
     #[test]

@@ -150,7 +150,15 @@ impl Group {
 
     fn count_verdict(&self, context: &Context, counts: &mut DependentCounts) {
         let (verdict, hard_state) = (self.get_verdict(context), self.replica.get_hard_state());
-        counts.successors.add_generations(verdict.successor, &[(self.id, get_generation(hard_state))].into());
+        if verdict.successor != Successor::None {
+            let (generation, is_sole_voter) = (get_generation(hard_state), self.is_sole_voter(context));
+            context.directory.verdicts.record_successors(
+                self.id,
+                generation,
+                is_sole_voter,
+                &mut counts.successors,
+            );
+        }
         counts.unverified_count += usize::from(!self.replica.is_verified());
         counts.provisional_count +=
             usize::from(verdict.is_provisional && !self.is_verified_among_voters(context));

@@ -45,7 +45,9 @@ pub(crate) async fn export_unconfirmed(node: &Node, suffix: &str) -> Option<Admi
 fn describe_error(error: RecoveryError) -> AdminResponse {
     match error {
         RecoveryError::PlanChanged(_) => build_problem(409, "plan_changed", error),
-        RecoveryError::BucketInUse => build_problem(409, "bucket_in_use", error),
+        RecoveryError::BucketInUse | RecoveryError::DisputedPosition(_) => {
+            build_problem(409, "bucket_in_use", error)
+        }
         RecoveryError::CorruptSurvivor(..) => build_problem(409, "corrupt_survivor", error),
         RecoveryError::NodeRemoved(_) => build_problem(409, "node_removed", error),
         RecoveryError::EpochsExhausted => build_problem(409, "epochs_exhausted", error),

@@ -1,9 +1,11 @@
 //! The inputs of [`crate::decide_replica_trust`].
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 use tailwater_types::{Trust, WalPosition};
 
-use crate::{DirectoryOrigin, ReplicaGenerations, SuccessorGenerations};
+use crate::{BranchKey, DirectoryOrigin, ReplicaGenerations, SuccessorGenerations};
 
 /// Everything that one run of a node knows about its data directory.
 #[derive(Debug, Clone, Default)]
@@ -129,11 +131,30 @@ pub enum BucketEvidence {
 pub struct PositionComparison {
     /// Whether the directory lacks a position of any copy of the cluster.
     pub lacks_any_position: bool,
-    /// Whether it lacks one of a copy that no claim of the bucket and no forced recovery has discarded.
-    pub lacks_valid_position: bool,
-    /// Whether the bucket also has a position of this directory, and no complete one of another.
+    /// Whether the bucket also has a position of this directory.
     pub has_own_position: bool,
-    /// What the lacked valid positions list.
+    /// The lacked positions of each branch that is not in `discarded_branches`.
+    pub valid_branches: BTreeMap<BranchKey, BranchPositions>,
+    /// The branches of lacked positions and of saved verdicts that a claim of the bucket or a forced recovery has discarded.
+    pub discarded_branches: BTreeSet<BranchKey>,
+    /// Whether a coordinator had announced an uncontested heartbeat. Otherwise `discarded_branches` is empty.
+    pub is_uncontested: bool,
+}
+
+impl PositionComparison {
+    /// Returns whether the bucket has not returned the object of a position in `valid_branches`.
+    pub fn has_unreadable_generations(&self) -> bool {
+        (self.valid_branches.values())
+            .any(|positions| matches!(positions.generations, PublishedGenerations::Unreadable))
+    }
+}
+
+/// The lacked positions of one branch.
+#[derive(Debug, Clone, Default)]
+pub struct BranchPositions {
+    /// Whether one is of a directory that had rejoined every group of its node.
+    pub is_complete: bool,
+    /// What they list.
     pub generations: PublishedGenerations,
 }
 

@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 use tailwater_types::Trust;
 
 pub use evidence::{
-    BucketEvidence, Evidence, PositionComparison, PublishedGenerations, RunGenerations, RunPosition,
-    StartupEvidence, StopClaim, Successor,
+    BranchPositions, BucketEvidence, Evidence, PositionComparison, PublishedGenerations, RunGenerations,
+    RunPosition, StartupEvidence, StopClaim, Successor,
 };
 pub use replicas::{
-    DirectoryState, ReplicaGenerations, ReplicaVerdict, ReplicaVerdicts, SuccessorGenerations,
+    BranchKey, DirectoryState, ReplicaGenerations, ReplicaVerdict, ReplicaVerdicts, SuccessorGenerations,
     merge_generations,
 };
 

@@ -1,15 +1,24 @@
 //! The verdict on each replica, which votes, `cluster trust-disk`, `cluster recover` and the status share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tailwater_types::{Generation, GroupId};
 
-use crate::{BucketEvidence, Evidence, PublishedGenerations, RunGenerations, RunPosition, Successor};
+use crate::{
+    BranchPositions, BucketEvidence, Evidence, PositionComparison, PublishedGenerations, RunGenerations,
+    RunPosition, Successor,
+};
 
 /// The epoch and generation of each replica and tombstone of one directory. They order a node's directories.
 pub type ReplicaGenerations = BTreeMap<GroupId, (u32, Generation)>;
+
+/// The ID of a branch of the cluster's history. A drill runs on a branch that the original's history lacks.
+pub type BranchKey = u64;
+
+/// Every history contains this branch. It stands for the observers' positions, whose runs have reached this cluster.
+const ROOT_BRANCH: BranchKey = 0;
 
 /// What the evidence shows about the directory that a replica had at the start of this run, from the best state to the
 /// one that takes precedence over all others.
@@ -33,16 +42,41 @@ pub enum DirectoryState {
 /// A rejoin durably raises the replica's generation, so an entry ends by itself and can be saved.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SuccessorGenerations {
-    /// For [`Successor::Voter`].
+    /// For a [`Successor::Voter`] whose branch is unknown, as in a verdict that was saved below cluster version 9.
     pub voter: ReplicaGenerations,
     /// For [`Successor::Claimant`].
     pub claimant: ReplicaGenerations,
+    /// For a [`Successor::Voter`] of each branch.
+    pub branch_voters: BTreeMap<BranchKey, ReplicaGenerations>,
 }
 
 impl SuccessorGenerations {
     /// Returns whether no replica has a successor.
     pub fn is_empty(&self) -> bool {
-        self.voter.is_empty() && self.claimant.is_empty()
+        !self.has_voter() && self.claimant.is_empty()
+    }
+
+    /// Returns whether a replica has a [`Successor::Voter`].
+    pub fn has_voter(&self) -> bool {
+        self.iter_voters().any(|generations| !generations.is_empty())
+    }
+
+    /// Iterates over `voter` and the values of `branch_voters`.
+    pub fn iter_voters(&self) -> impl Iterator<Item = &ReplicaGenerations> {
+        self.branch_voters.values().chain([&self.voter])
+    }
+
+    fn add_branch_voter(&mut self, branch: BranchKey, generations: &ReplicaGenerations) {
+        merge_generations(self.branch_voters.entry(branch).or_default(), generations);
+    }
+
+    /// Removes the entries of the copies of the cluster that the operator has discarded.
+    fn remove_discarded_entries(&mut self, comparison: &PositionComparison) {
+        self.branch_voters.retain(|branch, _| !comparison.discarded_branches.contains(branch));
+        // An entry without a branch is attributed to the positions that the directory lacks.
+        if comparison.lacks_any_position && comparison.valid_branches.is_empty() {
+            (self.voter, self.claimant) = Default::default();
+        }
     }
 
     /// Records that `successor` has continued `generations`.
@@ -58,10 +92,13 @@ impl SuccessorGenerations {
     pub fn merge_entries(&mut self, other: &Self) {
         self.add_generations(Successor::Voter, &other.voter);
         self.add_generations(Successor::Claimant, &other.claimant);
+        for (&branch, generations) in &other.branch_voters {
+            self.add_branch_voter(branch, generations);
+        }
     }
 
     fn find_successor(&self, group: GroupId, generation: (u32, Generation)) -> Successor {
-        if self.voter.get(&group) >= Some(&generation) {
+        if self.iter_voters().any(|voter| voter.get(&group) >= Some(&generation)) {
             Successor::Voter
         } else if self.claimant.get(&group) >= Some(&generation) {
             Successor::Claimant
@@ -110,8 +147,8 @@ pub struct ReplicaVerdicts {
     awaits_observers: bool,
     is_resumed: bool,
     is_unconfirmed_move: bool,
-    /// No other voter vouches for the generation of a sole voter, so any lacked position outdates it.
-    lacks_position: bool,
+    /// The branches of the lacked positions. No other voter vouches for the generation of a sole voter, so each outdates it.
+    lacked_branches: BTreeSet<BranchKey>,
     successors: Arc<SuccessorGenerations>,
 }
 
@@ -120,11 +157,21 @@ impl ReplicaVerdicts {
         let mut verdicts =
             Self { is_unconfirmed_move, awaits_observers: evidence.awaits_observers, ..Self::default() };
         let own = &evidence.initial_generations;
-        let mut successors = evidence.saved_successors.clone();
-        successors.add_generations(evidence.known_successor, own);
+        let (mut successors, mut known) =
+            (evidence.saved_successors.clone(), SuccessorGenerations::default());
+        known.add_generations(evidence.known_successor, own);
+        if let BucketEvidence::Answered(comparison) = &evidence.bucket {
+            successors.remove_discarded_entries(comparison);
+            known.remove_discarded_entries(comparison);
+        }
+        let has_saved_voter = successors.has_voter();
+        successors.merge_entries(&known);
         for position in &evidence.lacked_positions {
-            verdicts.lacks_position = true;
-            successors.add_generations(Successor::Voter, &list_outdated_generations(evidence, position));
+            verdicts.lacked_branches.insert(ROOT_BRANCH);
+            successors.add_branch_voter(
+                ROOT_BRANCH,
+                &list_outdated_generations(evidence, position, has_saved_voter),
+            );
         }
         verdicts.bucket_state = match &evidence.bucket {
             BucketEvidence::Pending => DirectoryState::Unchecked,
@@ -132,35 +179,15 @@ impl ReplicaVerdicts {
                 verdicts.is_resumed = evidence.is_resumed;
                 DirectoryState::Unknown
             }
-            BucketEvidence::Answered(comparison) if comparison.lacks_valid_position => {
-                verdicts.lacks_position = true;
-                let outdated = match &comparison.generations {
-                    PublishedGenerations::Unreadable => &ReplicaGenerations::new(),
-                    PublishedGenerations::Absent => own,
-                    // A lost replica is omitted only beside the position of the directory that it replaces.
-                    // `cluster claim-bucket` of release 0.2 has cleared the list.
-                    PublishedGenerations::Listed(listed)
-                        if comparison.has_own_position || listed.is_empty() =>
-                    {
-                        listed
-                    }
-                    PublishedGenerations::Listed(listed) => &add_omitted_groups(own, listed),
-                };
-                successors.add_generations(Successor::Voter, outdated);
-                match comparison.generations {
-                    PublishedGenerations::Unreadable => DirectoryState::Unknown,
-                    _ => DirectoryState::Current,
+            BucketEvidence::Answered(comparison) => {
+                verdicts.lacked_branches.extend(comparison.valid_branches.keys());
+                add_published_voters(own, comparison, &mut successors);
+                if comparison.has_unreadable_generations() {
+                    DirectoryState::Unknown
+                } else {
+                    DirectoryState::Current
                 }
             }
-            // The operator has discarded the copy of the cluster that the evidence is about.
-            BucketEvidence::Answered(comparison) if comparison.lacks_any_position => {
-                return Self {
-                    bucket_state: DirectoryState::Current,
-                    is_unconfirmed_move,
-                    ..Self::default()
-                };
-            }
-            BucketEvidence::Answered(_) => DirectoryState::Current,
         };
         Self { successors: Arc::new(successors), ..verdicts }
     }
@@ -170,6 +197,29 @@ impl ReplicaVerdicts {
         self.is_resumed
     }
 
+    /// Adds each reason for the result of [`Self::judge_replica`] to `saved`, so that a later run can drop one of them.
+    pub fn record_successors(
+        &self,
+        group: GroupId,
+        generation: (u32, Generation),
+        is_sole_voter: bool,
+        saved: &mut SuccessorGenerations,
+    ) {
+        let SuccessorGenerations { voter, claimant, branch_voters } = &*self.successors;
+        let replica = ReplicaGenerations::from([(group, generation)]);
+        let is_continued = |generations: &ReplicaGenerations| generations.get(&group) >= Some(&generation);
+        for (successor, generations) in [(Successor::Voter, voter), (Successor::Claimant, claimant)] {
+            if is_continued(generations) {
+                saved.add_generations(successor, &replica);
+            }
+        }
+        let branches =
+            branch_voters.iter().filter(|(_, voter)| is_continued(voter)).map(|(branch, _)| branch);
+        for &branch in branches.chain(self.lacked_branches.iter().filter(|_| is_sole_voter)) {
+            saved.add_branch_voter(branch, &replica);
+        }
+    }
+
     /// Returns the verdict on the replica of `group` that has the epoch and generation `generation`.
     pub fn judge_replica(
         &self,
@@ -177,7 +227,7 @@ impl ReplicaVerdicts {
         generation: (u32, Generation),
         is_sole_voter: bool,
     ) -> ReplicaVerdict {
-        let successor = match is_sole_voter && self.lacks_position {
+        let successor = match is_sole_voter && !self.lacked_branches.is_empty() {
             true => Successor::Voter,
             false => self.successors.find_successor(group, generation),
         };
@@ -215,8 +265,55 @@ fn add_omitted_groups(own: &ReplicaGenerations, listed: &ReplicaGenerations) -> 
     omitted.chain(listed).map(|(&group, &generation)| (group, generation)).collect()
 }
 
+/// Returns the replicas of `own` that `branches` outdate together although none lists them.
+fn list_omitted_generations<'a>(
+    own: &ReplicaGenerations,
+    has_own_position: bool,
+    branches: impl IntoIterator<Item = &'a BranchPositions>,
+) -> ReplicaGenerations {
+    let (mut listed, mut is_complete) = (ReplicaGenerations::new(), false);
+    for positions in branches {
+        let PublishedGenerations::Listed(generations) = &positions.generations else {
+            return ReplicaGenerations::new();
+        };
+        merge_generations(&mut listed, generations);
+        is_complete |= positions.is_complete;
+    }
+    // A lost replica is omitted only beside the position of the directory that it replaces.
+    // `cluster claim-bucket` of release 0.2 has cleared the list.
+    if (has_own_position && !is_complete) || listed.is_empty() {
+        return ReplicaGenerations::new();
+    }
+    add_omitted_groups(own, &listed).into_iter().filter(|(group, _)| !listed.contains_key(group)).collect()
+}
+
+/// Adds what the lacked valid positions show to `successors`, under their branches.
+fn add_published_voters(
+    own: &ReplicaGenerations,
+    PositionComparison { has_own_position, valid_branches, .. }: &PositionComparison,
+    successors: &mut SuccessorGenerations,
+) {
+    let omitted = list_omitted_generations(own, *has_own_position, valid_branches.values());
+    let omits_alone = |positions| !list_omitted_generations(own, *has_own_position, [positions]).is_empty();
+    let has_sufficient_branch = valid_branches.values().any(omits_alone);
+    for (&branch, positions) in valid_branches {
+        match &positions.generations {
+            PublishedGenerations::Unreadable => {}
+            PublishedGenerations::Absent => successors.add_branch_voter(branch, own),
+            PublishedGenerations::Listed(listed) => successors.add_branch_voter(branch, listed),
+        }
+        if !has_sufficient_branch || omits_alone(positions) {
+            successors.add_branch_voter(branch, &omitted);
+        }
+    }
+}
+
 /// Returns the generations that the run with `lacked` has continued or replaced.
-fn list_outdated_generations(evidence: &Evidence, lacked: &RunPosition) -> ReplicaGenerations {
+fn list_outdated_generations(
+    evidence: &Evidence,
+    lacked: &RunPosition,
+    has_saved_voter: bool,
+) -> ReplicaGenerations {
     let (own, position) = (&evidence.initial_generations, lacked.position);
     let is_obsolete = (evidence.obsolete_positions.iter())
         .any(|obsolete| obsolete.run_id == position.run_id && obsolete.sequence >= position.sequence);
@@ -227,7 +324,7 @@ fn list_outdated_generations(evidence: &Evidence, lacked: &RunPosition) -> Repli
         // Until a run is complete, the observers keep the positions of the earlier ones.
         Some(RunGenerations { replicas, is_complete: false }) => replicas.clone(),
         // Only what an earlier run has saved shows which replicas have rejoined since.
-        None if is_obsolete || !evidence.saved_successors.voter.is_empty() => ReplicaGenerations::new(),
+        None if is_obsolete || has_saved_voter => ReplicaGenerations::new(),
         None => own.clone(),
     }
 }
@@ -237,7 +334,6 @@ mod tests {
     use tailwater_types::{LogIndex, RunId, Trust, WalPosition};
 
     use super::*;
-    use crate::PositionComparison;
 
     const POSITION: WalPosition = WalPosition { run_id: RunId(7), sequence: 20 };
 
@@ -247,11 +343,20 @@ mod tests {
     }
 
     fn build_answer(generations: PublishedGenerations) -> BucketEvidence {
-        let comparison = PositionComparison { generations, ..PositionComparison::default() };
+        build_branch_answer([(1, generations)], &[])
+    }
+
+    fn build_branch_answer<const N: usize>(
+        valid: [(BranchKey, PublishedGenerations); N],
+        discarded: &[BranchKey],
+    ) -> BucketEvidence {
+        let valid =
+            valid.map(|(branch, generations)| (branch, BranchPositions { is_complete: true, generations }));
         BucketEvidence::Answered(PositionComparison {
             lacks_any_position: true,
-            lacks_valid_position: true,
-            ..comparison
+            valid_branches: valid.into(),
+            discarded_branches: discarded.iter().copied().collect(),
+            ..PositionComparison::default()
         })
     }
 
@@ -303,6 +408,33 @@ mod tests {
                 ..Evidence::default()
             });
             assert_eq!(verdict.successor, expected_successor);
+        }
+    }
+
+    /// Branch 1 has the position of a replaced disk, 2 is a drill, and 3 a successor. All omit the second replica.
+    #[test]
+    fn drop_saved_verdicts_of_discarded_branch_only() {
+        let list = |index| PublishedGenerations::Listed(build_generations(&[index]));
+        for (bucket, expected_successor) in [
+            (build_branch_answer([(1, list(1)), (2, list(5))], &[]), Successor::None),
+            (build_branch_answer([(1, list(1)), (2, list(5)), (3, list(5))], &[]), Successor::Voter),
+        ] {
+            let initial_generations = build_generations(&[5, 9]);
+            let evidence = Evidence { bucket, initial_generations, ..Evidence::default() };
+            let (verdicts, mut saved) =
+                (ReplicaVerdicts::from_evidence(&evidence, false), Default::default());
+            for (&group, &generation) in &evidence.initial_generations {
+                assert_eq!(verdicts.judge_replica(group, generation, false).successor, Successor::Voter);
+                verdicts.record_successors(group, generation, false, &mut saved);
+            }
+            for bucket in [build_branch_answer([(1, list(1))], &[2]), build_branch_answer([], &[2])] {
+                let verdicts = judge_replicas(Evidence {
+                    bucket,
+                    saved_successors: saved.clone(),
+                    ..Evidence::default()
+                });
+                assert_eq!(verdicts.map(|verdict| verdict.successor), [expected_successor; 2]);
+            }
         }
     }
 

@@ -221,13 +221,16 @@ fn list_verdict_models() -> Vec<(&'static str, VerdictModel)> {
         position_count: 2,
         backup_count: 1,
         start_count: 2,
+        drill_count: 0,
     };
+    let drill = VerdictBudget { proposal_count: 1, drill_count: 1, ..base };
     let three_starts = VerdictBudget { proposal_count: 1, rejoin_count: 2, start_count: 3, ..base };
     let two_elections = VerdictBudget { campaign_count: 2, proposal_count: 1, ..base };
     [
         ("verdicts/two-proposals", base),
         ("verdicts/three-starts", three_starts),
         ("verdicts/two-elections", two_elections),
+        ("verdicts/drill", drill),
     ]
     .map(|(name, budget)| (name, VerdictModel { budget, omitted_rule: None }))
     .into()

@@ -7,16 +7,20 @@
 use stateright::{Model, Property};
 use tailwater_raft::get_epoch;
 use tailwater_trust::{
-    BucketEvidence, DirectoryState, Evidence, PositionComparison, PublishedGenerations, ReplicaGenerations,
-    ReplicaVerdict, RunGenerations, RunPosition, StartupEvidence, Successor, SuccessorGenerations,
-    decide_replica_trust,
+    BranchKey, BranchPositions, BucketEvidence, DirectoryState, Evidence, PositionComparison,
+    PublishedGenerations, ReplicaGenerations, ReplicaVerdict, RunGenerations, RunPosition, StartupEvidence,
+    Successor, SuccessorGenerations, decide_replica_trust,
 };
-use tailwater_types::{Generation, GroupId, NodeId, RunId, Trust, WalPosition};
+use tailwater_types::{Generation, GroupId, LogIndex, NodeId, RunId, Trust, WalPosition};
 
 use crate::cluster::{Cluster, Fault, Suspicion};
 
 const GROUP: GroupId = GroupId(0);
 const JUDGED_NODE: NodeId = NodeId(1);
+const OWN_BRANCH: BranchKey = 1;
+const DRILL_BRANCH: BranchKey = 2;
+/// A drill rejoins in its own log, so its generation can exceed every one of the original.
+const DRILL_GENERATION: (u32, Generation) = (0, LogIndex(u64::MAX));
 const ALL_NODES: u8 = 0b111;
 /// The first verifies a follower, the second shows that, and the third confirms its generation.
 const REJOIN_HEARTBEAT_COUNT: usize = 3;
@@ -32,6 +36,10 @@ pub enum OmittedRule {
     LostReplicaHasSavedVerdict,
     /// An old disk starts only beside a later position. This is a limit of the fault model.
     OldDiskLeavesEvidence,
+    /// A saved verdict names its branch. Cluster versions below 9 lack this rule.
+    VerdictHasBranch,
+    /// The saved verdicts of other branches outlast a discarded drill.
+    DiscardSparesOtherBranches,
 }
 
 /// How often each kind of action may occur in one execution.
@@ -49,6 +57,8 @@ pub struct VerdictBudget {
     pub backup_count: u8,
     /// Starts of node 1.
     pub start_count: u8,
+    /// Drills that publish a position of node 1.
+    pub drill_count: u8,
 }
 
 /// Three voters, of which node 0 leads. Node 1 has a backup from before the search.
@@ -89,6 +99,10 @@ pub enum VerdictAction {
     /// The node stops cleanly, and its new machine claims the stop. The old directory is the backup.
     Move,
     Start(StartDisk),
+    /// A drill publishes a position.
+    RunDrill,
+    /// `cluster claim-bucket`, without which a coordinator refuses the recovery.
+    DiscardDrill,
     Recover(u8),
 }
 
@@ -110,6 +124,13 @@ struct RecordedPosition {
     follows_backup: bool,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+struct Drill {
+    /// False once node 1 has deleted or adopted it.
+    has_position: bool,
+    is_discarded: bool,
+}
+
 /// A state of [`VerdictModel`].
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct VerdictState {
@@ -119,6 +140,7 @@ pub struct VerdictState {
     has_changed_since_backup: bool,
     published: Option<RecordedPosition>,
     observed: Option<RecordedPosition>,
+    drill: Option<Drill>,
     /// Whether a drill has claimed a stop since the last rejoin.
     is_claimed_by_drill: bool,
     is_falsely_outdated: bool,
@@ -134,6 +156,10 @@ impl VerdictState {
     fn get_generation(&self) -> (u32, Generation) {
         let hard_state = self.cluster.get_replica(JUDGED_NODE).get_hard_state();
         (get_epoch(hard_state.term), hard_state.generation)
+    }
+
+    fn is_contested(&self) -> bool {
+        self.drill.is_some_and(|drill| !drill.is_discarded)
     }
 
     /// Returns `None` unless the node votes.
@@ -196,7 +222,7 @@ impl VerdictModel {
             _ => return None,
         }
         state.cluster.restart_node(JUDGED_NODE, fault);
-        self.apply_start_verdict(state);
+        self.apply_verdict(state);
         state.directory.runs.push((state.cluster.get_node(JUDGED_NODE).get_run_id().0 + 1, 0));
         Some(())
     }
@@ -213,16 +239,27 @@ impl VerdictModel {
             }),
         });
         let wal_tip = state.directory.runs.last().copied().map(build_position).unwrap_or_default();
+        let drill = state.drill.filter(|drill| drill.has_position);
+        let positions = (published.map(|lacked| (OWN_BRANCH, lacked.generation)).into_iter())
+            .chain(drill.filter(|drill| !drill.is_discarded).map(|_| (DRILL_BRANCH, DRILL_GENERATION)));
+        let build_positions = |(branch, generation)| {
+            let generations = PublishedGenerations::Listed(build_generations(generation));
+            (branch, BranchPositions { is_complete: true, generations })
+        };
         Evidence {
             startup: StartupEvidence { wal_tip, ..StartupEvidence::default() },
-            bucket: BucketEvidence::Answered(published.map_or_else(Default::default, |lacked| {
-                PositionComparison {
-                    lacks_any_position: true,
-                    lacks_valid_position: true,
-                    has_own_position: false,
-                    generations: PublishedGenerations::Listed(build_generations(lacked.generation)),
-                }
-            })),
+            bucket: BucketEvidence::Answered(PositionComparison {
+                lacks_any_position: published.is_some() || drill.is_some(),
+                has_own_position: false,
+                is_uncontested: !state.is_contested(),
+                valid_branches: positions.map(build_positions).collect(),
+                discarded_branches: state
+                    .drill
+                    .iter()
+                    .filter(|drill| drill.is_discarded)
+                    .map(|_| DRILL_BRANCH)
+                    .collect(),
+            }),
             initial_generations: build_generations(state.get_generation()),
             saved_successors: state.directory.saved_successors.clone(),
             known_successor: match std::mem::take(&mut state.directory.has_claimed_stop) {
@@ -234,13 +271,18 @@ impl VerdictModel {
         }
     }
 
-    fn apply_start_verdict(&self, state: &mut VerdictState) {
+    fn apply_verdict(&self, state: &mut VerdictState) {
         let (evidence, generation) = (self.build_evidence(state), state.get_generation());
+        let verdicts = decide_replica_trust(&evidence).replicas;
         let ReplicaVerdict { state: directory_state, successor, votes_as_lost, .. } =
-            decide_replica_trust(&evidence).replicas.judge_replica(GROUP, generation, false);
+            verdicts.judge_replica(GROUP, generation, false);
         let trust = state.cluster.get_replica(JUDGED_NODE).get_hard_state().trust;
         if trust != Trust::Lost || !self.omits(OmittedRule::LostReplicaHasSavedVerdict) {
-            state.directory.saved_successors.add_generations(successor, &evidence.initial_generations);
+            let saved = &mut state.directory.saved_successors;
+            match self.omits(OmittedRule::VerdictHasBranch) {
+                true => saved.add_generations(successor, &evidence.initial_generations),
+                false => verdicts.record_successors(GROUP, generation, false, saved),
+            }
         }
         let counts_any_position = self.omits(OmittedRule::RecoveryComparesGenerations)
             && state.find_lacked(state.published).is_some();
@@ -250,8 +292,9 @@ impl VerdictModel {
             .cluster
             .set_suspicion(JUDGED_NODE, Some(Suspicion { votes_as_lost, is_reported_lost, is_outdated }));
         let has_lost_state = state.cluster.get_node(JUDGED_NODE).has_lost_state();
-        state.is_falsely_outdated |=
-            !has_lost_state && (is_outdated || (is_reported_lost && !state.is_claimed_by_drill));
+        state.is_falsely_outdated |= !has_lost_state
+            && !state.is_contested()
+            && (is_outdated || (is_reported_lost && !state.is_claimed_by_drill));
     }
 
     fn apply_action(&self, state: &mut VerdictState, action: VerdictAction) -> Option<()> {
@@ -270,7 +313,20 @@ impl VerdictModel {
                 cluster.send_heartbeat(id);
                 cluster.deliver_all();
             }),
-            Publish => state.published = Some(state.build_position()?),
+            Publish => {
+                state.published = Some(state.build_position()?);
+                state.drill.iter_mut().for_each(|drill| drill.has_position = false);
+            }
+            RunDrill => state.drill = Some(Drill { has_position: true, is_discarded: false }),
+            DiscardDrill => {
+                state.drill.as_mut().filter(|drill| !drill.is_discarded)?.is_discarded = true;
+                if self.omits(OmittedRule::DiscardSparesOtherBranches) {
+                    state.directory.saved_successors = Default::default();
+                }
+                if !cluster.get_replica(JUDGED_NODE).is_verified() {
+                    self.apply_verdict(state);
+                }
+            }
             SendPresence => state.observed = Some(state.build_position()?),
             RestartObserver => drop(state.observed.take()?),
             BackUp => state.back_up_directory(false),
@@ -303,6 +359,7 @@ impl Model for VerdictModel {
             has_changed_since_backup: false,
             published: None,
             observed: None,
+            drill: None,
             is_claimed_by_drill: false,
             is_falsely_outdated: false,
             is_recovered: false,
@@ -326,9 +383,11 @@ impl Model for VerdictModel {
                 actions.extend(masks.filter(|mask| mask.count_ones() > 1).map(|mask| Campaign(id, mask)));
             }
         }
-        actions.extend([Publish, SendPresence, RestartObserver, BackUp, Move]);
+        actions.extend([Publish, SendPresence, RestartObserver, BackUp, Move, RunDrill, DiscardDrill]);
         actions.extend([Current, ClaimedByDrill, Empty, Snapshot, Copy].map(Start));
-        actions.extend((1..=ALL_NODES).filter(|mask| mask >> JUDGED_NODE.0 & 1 == 1).map(Recover));
+        if !state.is_contested() {
+            actions.extend((1..=ALL_NODES).filter(|mask| mask >> JUDGED_NODE.0 & 1 == 1).map(Recover));
+        }
     }
 
     fn next_state(&self, state: &VerdictState, action: VerdictAction) -> Option<VerdictState> {
@@ -341,7 +400,8 @@ impl Model for VerdictModel {
             Publish | SendPresence | RestartObserver => &mut budget.position_count,
             BackUp | Move => &mut budget.backup_count,
             Start(_) => &mut budget.start_count,
-            Recover(_) => &mut 1,
+            RunDrill => &mut budget.drill_count,
+            DiscardDrill | Recover(_) => &mut 1,
         };
         *remaining_count = u8::checked_sub(*remaining_count, 1)?;
         let mut next = VerdictState { budget, ..state.clone() };

@@ -44,6 +44,35 @@ fn require_saved_verdict_to_cut_replaced_entry() {
     assert_rules_are_necessary(budget, &[OmittedRule::LostReplicaHasSavedVerdict]);
 }
 
+#[test]
+fn require_branches_to_keep_entries_after_discarded_drill() {
+    let budget = VerdictBudget {
+        proposal_count: 1,
+        rejoin_count: 1,
+        position_count: 1,
+        start_count: 2,
+        drill_count: 1,
+        ..VerdictBudget::default()
+    };
+    assert_rules_are_necessary(budget, &[OmittedRule::VerdictHasBranch]);
+}
+
+#[test]
+fn require_verdicts_of_other_branches_to_cut_replaced_entry_after_discarded_drill() {
+    let budget = VerdictBudget {
+        campaign_count: 1,
+        proposal_count: 1,
+        position_count: 2,
+        start_count: 1,
+        drill_count: 1,
+        ..VerdictBudget::default()
+    };
+    assert_rules_are_necessary(
+        budget,
+        &[OmittedRule::VerdictHasBranch, OmittedRule::DiscardSparesOtherBranches],
+    );
+}
+
 /// See "A lost claim" in journal/kept-entries.md.
 #[test]
 fn require_position_of_claimant_to_cut_replaced_entry() {

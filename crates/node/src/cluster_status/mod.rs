@@ -26,6 +26,8 @@ use crate::report::Reporter;
 const MAX_POLLED_NODES: usize = 32;
 /// Most group IDs in one list.
 const MAX_LISTED_GROUP_COUNT: usize = 100;
+const CONTESTED_REMEDY: &str = "Groups have no leader, and the bucket is contested. Another copy of the cluster can make \
+    current disks count as outdated. Start any stopped nodes, stop that copy, and run `tailwater cluster claim-bucket` first.";
 
 /// A node's answer to [`ControlRequest::GetReport`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -401,6 +403,12 @@ impl StatusCollector {
         // A superseded cluster has no leaders either, and its ownership names the remedy.
         if remedies.is_empty() && !self.ownership.is_superseded_by_heartbeat() {
             remedies.extend(describe_lost_majority(&assessed_nodes, &leaderless_groups));
+        }
+        // `cluster recover` refuses in this state, and the claim may let the replicas vote again.
+        let is_contested = self.ownership.get_bucket_ownership() == Some(Ownership::Contested);
+        let has_lost_replica = leaderless_groups.iter().any(|group| !group.lost_nodes.is_empty());
+        if is_contested && coordinator.is_some() && has_lost_replica {
+            remedies = vec![CONTESTED_REMEDY.into()];
         }
         remedies.extend(results.describe_rejections());
         remedies.extend(describe_divergences(reports));

@@ -77,6 +77,13 @@ pub enum RecoveryError {
          this copy its own bucket (release 0.1 counts as running for 10 flush intervals after an upload)"
     )]
     BucketInUse,
+    /// The plan would cut operations because of a copy that only a coordinator can discard. Nothing was done.
+    #[error(
+        "node {0} may count as outdated only because another copy of this cluster has used the bucket, and a recovery \
+         would then cut acknowledged appends; first start the unreachable nodes, on empty disks if theirs are lost, and \
+         then follow `tailwater cluster status`"
+    )]
+    DisputedPosition(NodeId),
     /// The group would never serve. Nothing was done.
     #[error(
         "node {0} stopped before group {1} was restored, and the source of that restore is deleted; stop all nodes \
@@ -180,12 +187,13 @@ impl ForcedRecovery {
     }
 
     pub(crate) async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoveryError> {
-        let mut plan = self.fetch_plan().await?.0;
+        let (mut plan, mut reports) = self.fetch_plan().await?;
         if self.ownership.get_bucket_ownership().is_none() && !self.includes_metadata_group(&plan) {
             // The first coordinator after a start may find the cluster superseded, which changes the plan.
             self.ownership.wait_for_ownership().await;
-            plan = self.fetch_plan().await?.0;
+            (plan, reports) = self.fetch_plan().await?;
         }
+        self.require_undisputed_positions(&plan, &reports).await?;
         // Nodes may have joined while this one was down. If one of them ran, it would send the later map.
         let nodes = retry_with_limit(|| self.recovery_records.list_published_nodes()).await?;
         let map = self.cluster.get_map();

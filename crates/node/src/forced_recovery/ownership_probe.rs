@@ -4,13 +4,13 @@
 use std::time::Duration;
 
 use tailwater_tiering::{
-    Arbiter, DISCARDING_OWNERSHIP_PROBE_DURATION, OWNERSHIP_PROBE_DURATION, OwnerHeartbeat, OwnerRecords,
-    OwnerSessionId, Ownership, retry_with_limit,
+    Arbiter, CatalogError, DISCARDING_OWNERSHIP_PROBE_DURATION, OWNERSHIP_PROBE_DURATION, OwnerHeartbeat,
+    OwnerRecords, OwnerSessionId, Ownership, retry_with_limit,
 };
 use tokio::time::{Instant, sleep};
 
 use super::{ForcedRecovery, RecoveryError};
-use crate::recovery_plan::RecoveryPlan;
+use crate::recovery_plan::{GroupRecovery, RecoveryPlan, Reports};
 
 /// How long a recovery of the metadata group waits for a running coordinator to answer in the bucket.
 pub const RECOVERY_OWNERSHIP_PROBE_DURATION: Duration = DISCARDING_OWNERSHIP_PROBE_DURATION;
@@ -44,6 +44,39 @@ impl ForcedRecovery {
             self.ownership.get_bucket_ownership() == Some(Ownership::Contested)
         };
         if has_other_writer { Err(RecoveryError::BucketInUse) } else { Ok(()) }
+    }
+
+    /// Fails if `plan` cuts operations because of a position whose branch a heartbeat in the bucket lacks, although
+    /// empty disks would let the metadata group elect a coordinator. Only that can tell a drill from a later state.
+    pub(super) async fn require_undisputed_positions(
+        &self,
+        plan: &RecoveryPlan,
+        reports: &Reports,
+    ) -> Result<(), RecoveryError> {
+        let metadata_group = self.cluster.get_map().get_metadata_group();
+        let nodes = plan.list_cutting_nodes(reports);
+        let needs_only_empty_disks = |planned: &GroupRecovery| {
+            planned.group == metadata_group && planned.needs_only_empty_disks(reports)
+        };
+        if nodes.is_empty() || !plan.groups.iter().any(needs_only_empty_disks) {
+            return Ok(());
+        }
+        let (records, mut histories) = (OwnerRecords::new(&self.tiering), Vec::new());
+        for heartbeat in self.list_heartbeats().await? {
+            match retry_with_limit(|| records.load_heartbeat(heartbeat)).await {
+                Ok((heartbeat_chain, _)) => histories.push(heartbeat_chain.history),
+                Err(CatalogError::Invalid { .. }) => {}
+                Err(error) => return Err(RecoveryError::from_store(error)),
+            }
+        }
+        for node in nodes {
+            let branch_ids = retry_with_limit(|| self.directory_check.list_published_branches(node)).await;
+            let is_disputed = |branch_id| histories.iter().any(|history| !history.contains_branch(branch_id));
+            if branch_ids.map_err(RecoveryError::from_store)?.into_iter().any(is_disputed) {
+                return Err(RecoveryError::DisputedPosition(node));
+            }
+        }
+        Ok(())
     }
 
     async fn list_heartbeats(&self) -> Result<Vec<OwnerHeartbeat>, RecoveryError> {

@@ -72,14 +72,17 @@ fn has_ownership(process: &Process, ownership: Ownership) -> bool {
         && process.get_sample().is_some_and(|sample| sample.groups.iter().any(|group| group.is_available))
 }
 
-/// An intact disk counts as lost if the copy has claimed its clean stop. Status then advises `cluster recover`.
-async fn has_lost_claim(cluster: &Cluster, process: &Rc<Process>) -> bool {
+/// Returns whether an intact disk counts as lost because of the copy, and the status advises `cluster recover`.
+/// While faults are active, only a lost claim shows that starting the nodes on their latest data cannot help.
+async fn is_recovery_advised(cluster: &Cluster, process: &Rc<Process>) -> bool {
     let is_refused = |group: &GroupStatus| group.trust == Trust::Lost && !group.has_live_leader;
     let node = process.get_node().clone();
+    let advice =
+        if cluster.are_faults_active() { "has claimed its clean stop" } else { "tailwater cluster recover" };
     cluster.find_machine(process.node_id).is_some_and(|machine| !machine.may_lack_data())
         && process.get_sample().is_some_and(|sample| sample.groups.iter().any(is_refused))
         && (process.run(async move { node.get_cluster_status().await }).await)
-            .is_some_and(|status| status.remedies.concat().contains("has claimed its clean stop"))
+            .is_some_and(|status| status.remedies.concat().contains(advice))
 }
 
 /// The copy has served no client, so the recovery may close streams but must lose nothing.
@@ -112,6 +115,7 @@ pub(crate) async fn recover_cluster(cluster: &Cluster, process: &Rc<Process>) {
             | RecoveryError::Unchecked(_)
             | RecoveryError::Unscrubbed(_)
             | RecoveryError::CorruptSurvivor(..)
+            | RecoveryError::DisputedPosition(_)
             | RecoveryError::BucketInUse))
     );
     if !is_refused {
@@ -151,7 +155,7 @@ pub(crate) async fn resolve_conflicts(cluster: &Cluster) {
             {
                 recover_cluster(cluster, &process).await;
                 conflict_time = Instant::now();
-            } else if has_lost_claim(cluster, &process).await {
+            } else if is_recovery_advised(cluster, &process).await {
                 count_path("operator discards the claimant of a clean stop");
                 recover_cluster(cluster, &process).await;
             }

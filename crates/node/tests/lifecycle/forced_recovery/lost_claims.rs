@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
+use tailwater_node::RecoveryError;
 use tailwater_testkit::FaultyStore;
 use tailwater_tiering::Ownership;
 use tokio::time::{sleep, timeout};
@@ -193,9 +194,23 @@ fn cut_overwritten_append_if_claimant_has_published_no_position() {
     assert_overwritten_append_is_cut(true, false);
 }
 
+/// What happens besides the steps of [`assert_append_is_kept_after_drill`].
+#[derive(Default)]
+struct DrillCase {
+    /// The bucket still has a position of a disk that the follower has replaced before the drill.
+    has_old_position: bool,
+    /// The follower restarts once more, and so has only the saved verdicts.
+    restarts_twice: bool,
+    /// The operator first tries a recovery without the claim.
+    is_claim_omitted: bool,
+    /// The recovery follows the claim at once.
+    recovers_at_once: bool,
+    /// The operator first tries a recovery without the leader's node, and so without a coordinator.
+    is_leader_dead: bool,
+}
+
 /// A follower restarts after a drill has published positions, the leader loses its disk, and a claim discards the drill.
-/// With `has_old_position`, the bucket still has a position of a disk that the follower has replaced before the drill.
-fn assert_append_is_kept_after_discarded_drill(has_old_position: bool) {
+fn assert_append_is_kept_after_drill(case: DrillCase) {
     run_test(async |mut launcher| {
         let (mut machines, mut processes) = create_tiered_cluster(&mut launcher).await;
         let follower_index = (find_leader_index(&processes).await + 1) % 3;
@@ -218,7 +233,7 @@ fn assert_append_is_kept_after_discarded_drill(has_old_position: bool) {
         drop(drill);
         let leader = processes.remove(find_leader_index(&processes).await);
         let leader_id = leader.node.get_config().node_id.0;
-        if has_old_position {
+        if case.has_old_position {
             store.put(&old_path, old_content.into()).await.unwrap();
         }
         let end = append_text(&leader, "last").await.unwrap();
@@ -226,15 +241,31 @@ fn assert_append_is_kept_after_discarded_drill(has_old_position: bool) {
 
         // The follower checks the bucket before it hears of a coordinator's heartbeat.
         launcher.add_faults(|faults| faults.paused_nodes.extend([processes[0].node.get_config().node_id.0]));
-        machines[follower_index].reboot(1);
-        processes.push(launcher.start_node(follower_id, &machines[follower_index]).unwrap());
-        sleep(Duration::from_secs(3)).await;
+        for boot_id in 1..=1 + u64::from(case.restarts_twice) {
+            processes.truncate(1);
+            machines[follower_index].reboot(boot_id);
+            processes.push(launcher.start_node(follower_id, &machines[follower_index]).unwrap());
+            sleep(Duration::from_secs(3)).await;
+        }
         launcher.clear_faults();
+        if case.is_leader_dead {
+            sleep(Duration::from_secs(5)).await;
+            let result = try_recovery(&processes[0]).await;
+            assert!(matches!(result, Err(RecoveryError::DisputedPosition(_))), "{result:?}");
+        }
         processes.push(launcher.start_node(leader_id, &Machine::default()).unwrap());
         sleep(Duration::from_secs(5)).await;
+        if case.is_claim_omitted {
+            let result = try_recovery(&processes[0]).await;
+            assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{result:?}");
+            let remedies = processes[0].node.get_cluster_status().await.remedies.concat();
+            assert!(remedies.contains("claim-bucket") && !remedies.contains("cluster recover"), "{remedies}");
+        }
         processes[0].node.claim_bucket(true).await.unwrap();
-        sleep(Duration::from_secs(5)).await;
-        try_recovery(&processes[0]).await.unwrap();
+        if !case.recovers_at_once {
+            sleep(Duration::from_secs(5)).await;
+        }
+        wait_until(async || try_recovery(&processes[0]).await.is_ok()).await;
         let tail_offset = get_stream_info(&processes[0], 0).await.tail_offset;
         assert_eq!(tail_offset, end.offset, "an acknowledged append is cut");
     });
@@ -242,12 +273,31 @@ fn assert_append_is_kept_after_discarded_drill(has_old_position: bool) {
 
 #[test]
 fn keep_acknowledged_append_after_discarded_drill() {
-    assert_append_is_kept_after_discarded_drill(false);
+    assert_append_is_kept_after_drill(DrillCase::default());
 }
 
-/// See journal/bugs/discarded-drill-outdates-beside-old-position.md.
 #[test]
-#[should_panic(expected = "an acknowledged append is cut")]
 fn keep_acknowledged_append_after_discarded_drill_beside_position_of_replaced_disk() {
-    assert_append_is_kept_after_discarded_drill(true);
+    for restarts_twice in [false, true] {
+        assert_append_is_kept_after_drill(DrillCase {
+            has_old_position: true,
+            restarts_twice,
+            ..DrillCase::default()
+        });
+    }
+}
+
+#[test]
+fn advise_claim_instead_of_recovery_beside_drill() {
+    assert_append_is_kept_after_drill(DrillCase { is_claim_omitted: true, ..DrillCase::default() });
+}
+
+#[test]
+fn keep_acknowledged_append_in_recovery_just_after_drill_is_discarded() {
+    assert_append_is_kept_after_drill(DrillCase { recovers_at_once: true, ..DrillCase::default() });
+}
+
+#[test]
+fn keep_acknowledged_append_after_drill_beside_dead_voter() {
+    assert_append_is_kept_after_drill(DrillCase { is_leader_dead: true, ..DrillCase::default() });
 }

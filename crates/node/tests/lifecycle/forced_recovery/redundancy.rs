@@ -227,9 +227,8 @@ fn replicate_groups_of_corrupt_sole_survivor() {
 }
 
 /// Node 1 returns on a directory from before some of its groups moved to node 4. Only their zone survives, so each
-/// group keeps one voter, which removes no other replica. See journal/bugs/recovery-waits-for-unused-replica.md.
+/// group keeps one voter, which removes no other replica.
 #[test]
-#[should_panic(expected = "UnpublishedSurvivor")]
 fn finish_recovery_on_survivor_with_outdated_replica_of_moved_group() {
     run_test(async |mut launcher| {
         launcher.zones.extend([(1, "a"), (2, "b"), (3, "c"), (4, "a")]);
