@@ -201,8 +201,8 @@ The `cluster` commands call these paths under `/v1/cluster/` on the client port.
 | `POST claim-bucket`, which answers once the cluster is the owner | Optional `accept_loss` | 400 `invalid_confirmation`, 409 `cluster_superseded`, `bucket_in_use` or `missing_objects`, 503 `metadata_unavailable` or `storage_unavailable`, 504 `outcome_unknown` |
 | `POST trust-disk`, which returns `replica_count` | `node`, `skip_bucket_check` | 400 `invalid_nodes`, 404 `unknown_node`, 409 `directory_superseded`, 503 `not_ready`, `storage_unavailable` |
 | `POST resume`, which answers once every group is available | | 409 `bucket_in_use`, 503 `not_ready` or `groups_unavailable` |
-| `GET recover`, which returns `plan_id`, `unreachable_nodes`, `is_superseded`, `groups` and `missing_objects` | | 409 `node_removed`, 503 `recovery_unavailable` |
-| `POST recover`, which returns `epoch` | `plan_id` | The same, 400 `invalid_confirmation`, 409 `plan_changed`, `bucket_in_use`, `corrupt_survivor` or `epochs_exhausted` |
+| `GET recover`, which returns `plan_id`, `unreachable_nodes`, `is_superseded`, `groups` and `missing_objects` | | 409 `node_removed` or `bucket_in_use`, 503 `recovery_unavailable` |
+| `POST recover`, which returns `epoch` | `plan_id` | The same, 400 `invalid_confirmation`, 409 `plan_changed`, `corrupt_survivor` or `epochs_exhausted` |
 
 Each of a plan's `groups` has `group`, `survivor`, `last_entry`, `committed_index`, `unconfirmed`, `missing_voters` and `has_quorum`.
 `GET recover/unconfirmed` lists `objects`, and `GET recover/unconfirmed/NAME` returns one's

@@ -42,6 +42,20 @@ They were compared by reasoning, except where a test is named.
 | | Presume every fenced original to be current | Snapshots from before a real recovery would keep a replaced entry, which release 0.3 cut: `cut_overwritten_append_on_snapshots_from_before_earlier_recovery` |
 | | The same, only if that recovery started from copied or outdated directories | Chosen. The record already says so |
 
+## A discarded drill
+
+A drill on the cluster's own bucket publishes positions on its own branch, and they outdate the original's replicas until a claim or a recovery discards that branch.
+A saved verdict outlasts its position, so it must end with the branch too.
+
+| Option | Result |
+|---|---|
+| Drop all saved verdicts if all lacked positions are discarded | The rule below cluster version 9. It [cuts acknowledged entries](bugs/discarded-drill-outdates-beside-old-position.md) beside a replaced disk's position, and drops the verdict about a real successor |
+| Drop them if any lacked position is discarded, and derive them again | The model keeps a replaced entry in 8 steps |
+| Save each verdict under every branch that supports it | Chosen |
+
+An observer's position has no branch. Its run has reached this cluster, so its verdict is never discarded. A lost claim, an earlier file and the empty file of a full disk have no branch either, and keep the first rule.
+A group that no position lists is attributed to the branches that would outdate it alone.
+
 ## Wrong guesses
 
 - The first version read every group that an observed list omits as one that had left the node. A run on an empty disk omits the groups that it has not rejoined yet, so it outdated the
@@ -60,6 +74,8 @@ The model was written after the fix, with the old rules as switches. It has one 
 | A recovery compares generations | Publish, wipe, rejoin, commit without the node, restart, recover |
 | Observed positions have generations | The same, with the observer instead of the bucket |
 | The verdict on a lost replica is saved | Propose alone, elect another leader, send a position, start on a copy, restart the observer and the node, recover |
+| A saved verdict names its branch | Publish, drill, wipe, rejoin, commit without the node, restart, discard the drill, recover |
+| A discard spares the other branches | Propose alone, elect another leader, send a position, drill, start on a copy, restart the observer, discard the drill, recover |
 | An old disk leaves a later position | Propose alone, move, elect another leader, start on the old directory, recover. This is [the limit](kept-entries.md#a-lost-claim) |
 
 With all rules, both properties hold:

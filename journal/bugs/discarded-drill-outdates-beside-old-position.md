@@ -1,28 +1,27 @@
-# A discarded drill still outdates an intact disk, and the recovery cuts an acknowledged append
-
-**Status: open.** It needs a drill on the cluster's own bucket, a recently replaced disk, and a second disk loss. The cut operations are exported.
+# A discarded drill still outdated an intact disk, and the recovery cut an acknowledged append
 
 **Found by** the simulator: swarm seed 1117, on a variant of 0e34e6e4 that is not in the history. It was the only failure in 3,000 seeds.
 
-**How it shows.** Node 2 of three has replaced its disk, and the bucket still has a position of the earlier one. A drill publishes a position for node 2, which restarts before it has adopted that.
-Then node 1 loses its disk. `cluster claim-bucket` discards the drill, but the groups stay without a leader, and status advises `cluster recover`. The simulated operator did not follow that advice, so the seed failed with
-`NoLeader`. With an operator that does, the recovery closed a stream at 323 of 333 acknowledged bytes, although two of three directories were the latest.
+**How it showed.** Node 2 of three had replaced its disk, and the bucket still had a position of the earlier one. A drill published a position for node 2, which restarted before it had adopted that.
+Then node 1 lost its disk. `cluster claim-bucket` discarded the drill, but the groups stayed without a leader, and status advised `cluster recover`. That closed a stream at 323 of 333 acknowledged bytes,
+although two of three directories were the latest.
 
-**Cause.** At its start, node 2 saves the verdict that a later directory has voted, which is the drill's. A saved verdict does not name its branch. `ReplicaVerdicts::from_evidence` drops saved verdicts only if
-*all* lacked positions are discarded. The earlier disk's position is valid, so the verdict stays, although that position's generations outdate no replica. The node cannot delete it either, because it publishes only
-after it has rejoined. With one current log of three, the [keep rule](../kept-entries.md) keeps only the known commit. That code is from f29c2fb5, and has not changed since d1f6065f.
+**Cause.** A saved verdict did not name its branch, and was dropped only if *all* lacked positions were discarded. The earlier disk's position is valid, so the drill's verdict stayed.
+The same rule also dropped too much: beside only a drill's position, it dropped the verdict about a real successor that an observer had reported. The model then keeps a replaced entry.
 
-**Left to try.**
+**Fix** (ef43982b). Each verdict is [saved with its branch](../replica-verdicts.md#a-discarded-drill), and ends with that branch. The simulated operator now recovers whenever the status advises it after the faults have ended.
 
-| Option | Objection |
-|---|---|
-| Drop the saved verdicts whenever some lacked position is discarded, and derive them again from the valid ones | It also drops the verdict about a real successor whose position is gone, as the present rule does in fewer cases. The [model](../replica-verdicts.md#model-check) must check it |
-| Save the branch with each verdict, and drop only those of discarded branches | It is exact, but changes the format of the file `outdated` |
+**The same mistake elsewhere.** Lifecycle tests showed these, and the same commit fixes them:
 
-A prototype of the first option cleared `saved_successors` in `compare_positions` if that discards some records and keeps others. The test below then kept the append, and the 148 other lifecycle tests of recoveries,
-sole voters and outdated directories passed. It is not applied: a wrongly dropped verdict would let an outdated disk vote, and neither the model nor the simulator has checked it.
+| Case | Before | Now |
+|---|---|---|
+| `cluster recover` follows the claim at once | Node 2 had not compared the positions again, and the append was cut | The node reports its replicas only after a comparison with the uncontested heartbeat |
+| The status before the claim | It advised `cluster recover`, which refuses in a contested cluster | It advises the claim |
+| Node 1 stays down, so no coordinator can accept a claim | [The append was cut](recovery-without-coordinator-cuts-after-drill.md) | The command refuses, and names a remedy without a loss |
 
-The simulated operator should then recover whenever status advises it. Today it does so only for a superseded cluster or a lost claim.
+By reading, a replica that was lost anyway also kept the drill's verdict, because its node stopped asking the bucket. It now asks while any replica has a voter as its successor.
 
-**Test.** `keep_acknowledged_append_after_discarded_drill_beside_position_of_replaced_disk` in `crates/node/tests/lifecycle/forced_recovery/lost_claims.rs` is expected to fail. It puts the old position back itself, whereas
-the seed's node restarted before it had deleted it. Without that position, `keep_acknowledged_append_after_discarded_drill` passes, and needs no recovery. Neither ran on real processes.
+**Cost.** Format 3 of the file `outdated`, from cluster version 9. Below that version, a node that restarts once more before the claim has the old rule. A node with such a verdict lists the positions each second until it has rejoined.
+
+**Tests.** In `crates/node/tests/lifecycle/forced_recovery/lost_claims.rs`, `keep_acknowledged_append_after_discarded_drill_beside_position_of_replaced_disk`,
+`keep_acknowledged_append_in_recovery_just_after_drill_is_discarded` and `advise_claim_instead_of_recovery_beside_drill` each fail without their part of the fix. None ran on real processes.

@@ -1,6 +1,6 @@
-# A silent member delays the service after a power loss
+# A silent member delayed the service after a power loss
 
-**Status: open.** **Found by** the simulator: seed 2100031440 of `swarm` at d38dbd76. A developer (a model) repeated the first cause on real processes.
+**Found by** the simulator: seed 2100031440 of `swarm` at d38dbd76. A developer (a model) repeated the first cause on real processes.
 
 **How it showed.** All three nodes had restarted, and none had a serving permit yet. The availability check paused the coordinator, node 2, and two appends succeeded only after 15.3 s. Its limit is 15 s.
 
@@ -20,8 +20,11 @@
    Three real nodes on moved directories served 7.2 and 7.3 s after SIGSTOP of a follower, and twice 3.3 s after SIGKILL. The manual promises [about 3 s](../bucket-ownership.md#states-and-claims).
 2. `Arbitration::run_checks` notices the end of its term only between checks, so the obsolete challenge delayed term 5 by 4.3 s.
 
-This seed's store also took up to 486 ms for each request, which extends each challenge by design. No fix was attempted.
+This seed's store also took up to 486 ms for each request, which extends each challenge by design.
 
-**Test.** `serve_soon_after_power_loss_and_node_pause` in `crates/node/tests/lifecycle/ownership.rs` is expected to fail. `serve_soon_after_power_loss_and_node_crash` is its passing control. No test covers the second cause.
+**Fix** (44bcb589). The coordinator counts each outstanding report as outdated, and stops waiting once even that gives no group an outdated majority. The decision is the same as after the timeout.
+The waits of an obsolete term already end with the next one, in `sleep_within_term`.
 
-**Workaround.** Stop the silent member's process.
+**Cost.** None. Silent members that are a majority of a group without a leader still cost 2 s twice, because their reports could change the decision.
+
+**Test.** `serve_soon_after_power_loss_and_node_pause` in `crates/node/tests/lifecycle/ownership.rs` fails without the fix. `serve_soon_after_power_loss_and_node_crash` is its control.
