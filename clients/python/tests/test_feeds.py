@@ -1,8 +1,9 @@
 import uuid
 
 import pytest
+from support import HttpProxy
 
-from tailwater import Client, TailwaterError
+from tailwater import AsyncClient, Client, TailwaterError
 
 
 def test_create_consume_and_delete_a_feed(endpoints):
@@ -31,3 +32,20 @@ def test_create_consume_and_delete_a_feed(endpoints):
             client.delete_feed(feed_id)
         assert feed not in client.list_feeds()
         assert partition.get_info() is None
+
+
+@pytest.mark.anyio
+async def test_ignore_late_attempts_after_later_changes(endpoints):
+    feed_id, attempts = uuid.uuid4().hex, {}
+
+    def record_attempt(request, forward_request):
+        attempts.setdefault(request.method, forward_request)
+        return forward_request()
+
+    async with HttpProxy(endpoints[0], record_attempt) as proxy, AsyncClient([proxy.url]) as client:
+        await client.create_feed(feed_id, destination=f"{feed_id}/old")
+        await client.delete_feed(feed_id)
+        assert (await attempts["PUT"]()).status == 412
+        feed = await client.create_feed(feed_id, destination=f"{feed_id}/new")
+        assert (await attempts["DELETE"]()).status == 404
+        assert feed in await client.list_feeds()

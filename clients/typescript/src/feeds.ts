@@ -35,12 +35,23 @@ export interface FeedEvent {
   time: string;
 }
 
-/** A change waits for every group. */
-function buildChange(method: string, id: string, signal: AbortSignal | undefined) {
+function fetchListing(connection: Connection, signal: AbortSignal | undefined) {
+  const request = { method: "GET", path: "/v1/feeds", signal };
+  return connection.sendRequest(request, (_, body): { feeds: Feed[]; version?: string } => JSON.parse(body));
+}
+
+/** A change waits for every group. The version keeps an attempt that arrives late from undoing a later change. */
+async function buildChange(
+  connection: Connection,
+  method: string,
+  id: string,
+  signal: AbortSignal | undefined,
+) {
   if (!id) throw new TypeError("the feed's id is empty");
+  const { version } = await fetchListing(connection, signal);
   return {
     method,
-    path: `/v1/feeds/${encodeURIComponent(id)}`,
+    path: `/v1/feeds/${encodeURIComponent(id)}${version === undefined ? "" : `?version=${version}`}`,
     signal,
     requestClass: "long-running" as const,
   };
@@ -49,22 +60,25 @@ function buildChange(method: string, id: string, signal: AbortSignal | undefined
 export async function createFeed(connection: Connection, id: string, options: FeedOptions): Promise<Feed> {
   const { signal, ...settings } = options;
   const headers = { "Content-Type": "application/json" };
-  const request = {
-    ...buildChange("PUT", id, signal),
-    headers,
-    body: encodeContents([JSON.stringify(settings)]),
-  };
-  return connection.sendRequest(request, (_, body) => JSON.parse(body));
+  const body = encodeContents([JSON.stringify(settings)]);
+  while (true) {
+    const request = { ...(await buildChange(connection, "PUT", id, signal)), headers, body };
+    try {
+      return await connection.sendRequest(request, (_, text) => JSON.parse(text));
+    } catch (error) {
+      if (!hasErrorCode(error, "precondition_failed")) throw error;
+    }
+  }
 }
 
-export function listFeeds(connection: Connection, signal: AbortSignal | undefined): Promise<Feed[]> {
-  const request = { method: "GET", path: "/v1/feeds", signal };
-  return connection.sendRequest(request, (_, body) => JSON.parse(body).feeds);
+export async function listFeeds(connection: Connection, signal: AbortSignal | undefined): Promise<Feed[]> {
+  return (await fetchListing(connection, signal)).feeds;
 }
 
 export async function deleteFeed(connection: Connection, id: string, signal: AbortSignal | undefined) {
+  const request = { ...(await buildChange(connection, "DELETE", id, signal)), expectedStatus: 204 };
   try {
-    await connection.sendRequest({ ...buildChange("DELETE", id, signal), expectedStatus: 204 }, () => {});
+    await connection.sendRequest(request, () => {});
   } catch (error) {
     if (!hasErrorCode(error, "feed_not_found")) throw error;
   }

@@ -30,3 +30,18 @@ test("creates, consumes and deletes a feed", TEST_OPTIONS, async (context) => {
   await client.deleteFeed("answers");
   assert.deepEqual([await client.listFeeds(), await partition.getEntry()], [[], undefined]);
 });
+
+test("ignores late attempts after later changes", TEST_OPTIONS, async (context) => {
+  const attempts = {};
+  const recordAttempt = (url, request) => {
+    attempts[request.method] ??= () => fetch(url, { ...request, signal: undefined });
+    return fetch(url, request);
+  };
+  const client = new Client({ endpoints: (await startCluster(context)).endpoints, fetch: recordAttempt });
+  await client.createFeed("answers", { destination: "old" });
+  await client.deleteFeed("answers");
+  assert.equal((await attempts.PUT()).status, 412);
+  const feed = await client.createFeed("answers", { destination: "new" });
+  assert.equal((await attempts.DELETE()).status, 404);
+  assert.deepEqual(await client.listFeeds(), [feed]);
+});

@@ -54,37 +54,57 @@ pub struct FeedEvent {
     pub time: String,
 }
 
-fn build_feed_request(method: Method, id: &str) -> Request {
-    Request::new(method, &format!("/v1/feeds/{}", utf8_percent_encode(id, ESCAPED_ID_BYTES)))
+#[derive(Deserialize)]
+struct FeedListing {
+    feeds: Vec<Feed>,
+    /// Absent before release 0.4.
+    version: Option<String>,
+}
+
+fn build_feed_path(id: &str) -> String {
+    format!("/v1/feeds/{}", utf8_percent_encode(id, ESCAPED_ID_BYTES))
 }
 
 impl Client {
     /// Creates the feed, or confirms that it exists with `options`. Every later change of a stream has its event.
     pub async fn create_feed(&self, id: &str, options: &FeedOptions) -> Result<Feed, ClientError> {
-        let body = serde_json::to_vec(options).expect("the options have no map").into();
-        let mut request = Request { body, ..build_feed_request(Method::PUT, id) };
-        request.set_header("content-type", "application/json")?;
-        self.send_request(&request).await?.require_success()?.parse_json()
+        loop {
+            let body = serde_json::to_vec(options).expect("the options have no map").into();
+            let mut request = Request { body, ..self.build_feed_change(Method::PUT, id).await? };
+            request.set_header("content-type", "application/json")?;
+            match self.send_request(&request).await?.require_success() {
+                Err(error) if error.has_code("precondition_failed") => {}
+                result => return result?.parse_json(),
+            }
+        }
     }
 
     /// Fails with the code `feed_not_found` if the feed does not exist.
     pub async fn get_feed(&self, id: &str) -> Result<Feed, ClientError> {
-        self.send_request(&build_feed_request(Method::GET, id)).await?.require_success()?.parse_json()
+        self.send_request(&Request::new(Method::GET, &build_feed_path(id)))
+            .await?
+            .require_success()?
+            .parse_json()
     }
 
     /// Returns all feeds, in the order of their IDs.
     pub async fn list_feeds(&self) -> Result<Vec<Feed>, ClientError> {
-        #[derive(Deserialize)]
-        struct FeedListing {
-            feeds: Vec<Feed>,
-        }
-        let response = self.send_request(&Request::new(Method::GET, "/v1/feeds")).await?;
-        Ok(response.require_success()?.parse_json::<FeedListing>()?.feeds)
+        Ok(self.fetch_feed_listing().await?.feeds)
+    }
+
+    async fn fetch_feed_listing(&self) -> Result<FeedListing, ClientError> {
+        self.send_request(&Request::new(Method::GET, "/v1/feeds")).await?.require_success()?.parse_json()
+    }
+
+    /// The version keeps an attempt that arrives late from undoing a later change.
+    async fn build_feed_change(&self, method: Method, id: &str) -> Result<Request, ClientError> {
+        let query = self.fetch_feed_listing().await?.version.map(|version| format!("?version={version}"));
+        Ok(Request::new(method, &(build_feed_path(id) + &query.unwrap_or_default())))
     }
 
     /// Deletes the feed and its streams. Fails with the code `feed_not_found` if it did not exist.
     pub async fn delete_feed(&self, id: &str) -> Result<(), ClientError> {
-        let request = build_feed_request(Method::DELETE, id);
+        let request = self.build_feed_change(Method::DELETE, id).await?;
         match self.send_request(&request).await?.require_no_content() {
             Err(error) if error.has_code("feed_not_found") && request.may_have_executed() => Ok(()),
             result => result,

@@ -59,7 +59,7 @@ pub fn apply_patch(attributes: &str, body: &[u8]) -> Option<tailwater_types::Byt
 #[doc(hidden)]
 pub fn decode_feed(path: &str, body: &[u8]) -> Option<(tailwater_types::FeedConfig, serde_json::Value)> {
     use protocol::feeds::{FeedRequest, describe_feed, parse_feed_config};
-    let FeedRequest::Create(id) = FeedRequest::parse("PUT", path)?.ok()? else { return None };
+    let FeedRequest::Create(id, _) = FeedRequest::parse("PUT", path, "")?.ok()? else { return None };
     let config = parse_feed_config(body, u32::MAX, u32::MAX).ok()?;
     let description = serde_json::json!(describe_feed(&id, &config));
     Some((config, description))

@@ -59,10 +59,24 @@ async def fetch_json(connection: Connection, request: Request) -> Any:
     return await connection.send_request(request, parse_body)
 
 
+async def fetch_change_path(connection: Connection, feed_id: str) -> str:
+    """The version keeps an attempt that arrives late from undoing a later change."""
+    path = build_feed_path(feed_id)
+    version = (await fetch_json(connection, Request("GET", "/v1/feeds", {}))).get("version")
+    return path if version is None else f"{path}?version={version}"
+
+
 async def create_feed(connection: Connection, feed_id: str, options: FeedOptions) -> Feed:
     headers, body = {"content-type": "application/json"}, json.dumps(options).encode()
-    feed: Feed = await fetch_json(connection, Request("PUT", build_feed_path(feed_id), headers, body))
-    return feed
+    while True:
+        request = Request("PUT", await fetch_change_path(connection, feed_id), headers, body)
+        try:
+            feed: Feed = await fetch_json(connection, request)
+        except ResponseError as error:
+            if error.code != "precondition_failed":
+                raise
+        else:
+            return feed
 
 
 async def list_feeds(connection: Connection) -> list[Feed]:
@@ -71,7 +85,7 @@ async def list_feeds(connection: Connection) -> list[Feed]:
 
 
 async def delete_feed(connection: Connection, feed_id: str) -> None:
-    request = Request("DELETE", build_feed_path(feed_id), {}, expected_status=204)
+    request = Request("DELETE", await fetch_change_path(connection, feed_id), {}, expected_status=204)
     try:
         await connection.send_request(request, lambda *_: None)
     except ResponseError as error:

@@ -38,6 +38,27 @@ fn read_events(cluster: &TestCluster, name: &str) -> Vec<Value> {
 }
 
 #[test]
+fn ignore_late_attempts_that_name_an_earlier_version() {
+    let cluster = start_cluster(ClusterOptions::default());
+    let send = |method, path: &str| send_to_path(&cluster, method, path, &[], r#"{"destination":"out"}"#);
+    let build_path = || {
+        let listing: Value =
+            serde_json::from_slice(&send_to_path(&cluster, "GET", "feeds", &[], "").body).unwrap();
+        format!("feeds/a?version={}", listing["version"].as_str().unwrap())
+    };
+    let first_path = build_path();
+    assert!(send("PUT", &first_path).status < 300);
+    assert_eq!(send("PUT", &first_path).status, 200);
+    let second_path = build_path();
+    assert!([204, 404].contains(&send("DELETE", &second_path).status));
+    assert_eq!(send("PUT", &first_path).status, 412);
+    assert!(send("PUT", &build_path()).status < 300);
+    assert_eq!(send("DELETE", &second_path).status, 404);
+    assert_eq!(send("DELETE", "feeds/a?version=x").status, 400);
+    assert_eq!(send_to_path(&cluster, "GET", "feeds/a", &[], "").status, 200);
+}
+
+#[test]
 fn deliver_each_event_once_through_crashes() {
     let mut cluster = start_cluster(ClusterOptions::default());
     let config = json!({"prefix": "chat/", "destination": "chat/feed", "partitions": 2});

@@ -82,7 +82,7 @@ impl ExtendedRequest {
         query: &str,
         headers: &RequestHeaders<'_>,
     ) -> Option<Result<Self, Problem>> {
-        if let Some(request) = FeedRequest::parse(method, path) {
+        if let Some(request) = FeedRequest::parse(method, path, query) {
             return Some(request.map(Self::Feed));
         }
         match method {

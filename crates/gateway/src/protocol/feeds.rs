@@ -9,7 +9,7 @@ use tailwater_types::{
 };
 
 use super::problem::{ErrorCode, Problem};
-use super::request::validate_name;
+use super::request::{find_parameters, reject_query, validate_name};
 
 const FEEDS_PATH: &str = "/v1/feeds";
 pub const MAX_FEED_BODY_BYTES: usize = 16 << 10;
@@ -22,21 +22,22 @@ const STREAM_EVENT_KINDS: [EventKind; 4] =
 #[derive(Debug)]
 pub enum FeedRequest {
     List,
-    Create(ByteString),
+    /// With the version of the set of feeds that the client has listed, like `Delete`.
+    Create(ByteString, Option<u64>),
     Describe(ByteString),
-    Delete(ByteString),
+    Delete(ByteString, Option<u64>),
 }
 
 impl FeedRequest {
     /// Returns `None` unless `path` is under [`FEEDS_PATH`].
-    pub fn parse(method: &str, path: &str) -> Option<Result<Self, Problem>> {
+    pub fn parse(method: &str, path: &str, query: &str) -> Option<Result<Self, Problem>> {
         let suffix = path.strip_prefix(FEEDS_PATH)?.trim_end_matches('/');
         let id = if suffix.is_empty() { None } else { Some(suffix.strip_prefix('/')?) };
         Some(match (method, id) {
             ("GET", None) => Ok(Self::List),
-            ("PUT", Some(id)) => parse_id(id).map(Self::Create),
+            ("PUT", Some(id)) => parse_id(id).and_then(|id| Ok(Self::Create(id, parse_version(query)?))),
             ("GET", Some(id)) => parse_id(id).map(Self::Describe),
-            ("DELETE", Some(id)) => parse_id(id).map(Self::Delete),
+            ("DELETE", Some(id)) => parse_id(id).and_then(|id| Ok(Self::Delete(id, parse_version(query)?))),
             _ => Err(Problem::new(ErrorCode::MethodNotAllowed, format!("{path} does not support {method}"))),
         })
     }
@@ -51,6 +52,12 @@ fn parse_id(id: &str) -> Result<ByteString, Problem> {
         && id.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
     let detail = || format!("a feed's ID must be 1 to {MAX_ID_BYTES} ASCII letters, digits, `-` or `_`");
     is_valid.then(|| id.into()).ok_or_else(|| reject_feed(detail()))
+}
+
+fn parse_version(query: &str) -> Result<Option<u64>, Problem> {
+    let [version] = find_parameters(query, ["version"])?;
+    (version.map(|text| text.parse()).transpose())
+        .map_err(|_| reject_query(format!("version must be the value of that field in GET {FEEDS_PATH}")))
 }
 
 #[derive(Deserialize)]
@@ -153,6 +160,7 @@ impl From<FeedError> for Problem {
             FeedError::VersionUnknown => ErrorCode::NotReady,
             FeedError::NotFound => ErrorCode::FeedNotFound,
             FeedError::ConfigurationMismatch => ErrorCode::ConfigurationMismatch,
+            FeedError::VersionMismatch => ErrorCode::PreconditionFailed,
             FeedError::TooManyFeeds => ErrorCode::TooManyFeeds,
             FeedError::DestinationInUse(_) => ErrorCode::DestinationInUse,
         };

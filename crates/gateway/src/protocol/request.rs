@@ -201,7 +201,7 @@ impl StreamRequest {
                 | ExtendedRequest::Fence { .. }
                 | ExtendedRequest::Barrier { .. } => Some(MAX_APPEND_BYTES),
                 ExtendedRequest::Patch(_) => Some(MAX_PATCH_BYTES),
-                ExtendedRequest::Feed(FeedRequest::Create(_)) => Some(MAX_FEED_BODY_BYTES),
+                ExtendedRequest::Feed(FeedRequest::Create(..)) => Some(MAX_FEED_BODY_BYTES),
                 _ => None,
             },
             _ => matches!(self, Self::Create { .. } | Self::Append(_)).then_some(MAX_APPEND_BYTES),

@@ -34,7 +34,7 @@ fn keep_feeds_and_events_of_intact_groups_if_registry_group_starts_empty() {
         let lost_node @ NodeId(lost_id) = find_node(&build_registry_name());
         let lost_process = processes.remove(lost_id as usize - 1);
         let router = processes[0].wait_for_router().await;
-        router.create_feed("first".into(), build_config("first"), 1000).await.unwrap();
+        router.create_feed("first".into(), build_config("first"), 1000, None).await.unwrap();
         create_streams(&processes[0], 0..STREAM_COUNT).await;
         sleep(Duration::from_secs(2)).await;
         let read_intact_partitions = async || {
@@ -55,7 +55,7 @@ fn keep_feeds_and_events_of_intact_groups_if_registry_group_starts_empty() {
         sleep(Duration::from_secs(5)).await;
         // The creation reaches the registry as soon as that has a leader.
         let create_feed = wait_until(async || {
-            router.create_feed("second".into(), build_config("second"), 1000).await.is_ok()
+            router.create_feed("second".into(), build_config("second"), 1000, None).await.is_ok()
         });
         tokio::join!(try_recovery(&processes[0]), create_feed).0.unwrap();
         sleep(Duration::from_secs(10)).await;

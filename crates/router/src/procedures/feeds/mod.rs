@@ -57,6 +57,9 @@ pub enum FeedError {
     /// A feed with the ID has other settings.
     #[error("the feed exists with another configuration")]
     ConfigurationMismatch,
+    /// The set of feeds no longer has the version that a creation requires.
+    #[error("the feeds have changed since the requested version")]
+    VersionMismatch,
     /// The cluster has [`MAX_FEED_COUNT`] feeds.
     #[error("the cluster already has the maximum of {MAX_FEED_COUNT} feeds")]
     TooManyFeeds,
@@ -105,11 +108,14 @@ impl RouterHandle {
     }
 
     /// Succeeds once every group emits the feed's events, and its partition streams exist.
+    ///
+    /// With `known_version`, the feed is only added to that version of the set.
     pub async fn create_feed(
         &self,
         id: ByteString,
         config: FeedConfig,
         outbox_capacity: u32,
+        known_version: Option<u64>,
     ) -> std::result::Result<FeedCreation, FeedError> {
         let mut creation = FeedCreation::Exists;
         let (set, feed) = loop {
@@ -117,6 +123,9 @@ impl RouterHandle {
             match set.feeds.iter().find(|feed| feed.id == id).cloned() {
                 Some(feed) if feed.config == config => break (set, feed),
                 Some(_) => return Err(FeedError::ConfigurationMismatch),
+                None if known_version.is_some_and(|version| version != set.version) => {
+                    return Err(FeedError::VersionMismatch);
+                }
                 None if set.feeds.len() >= MAX_FEED_COUNT => return Err(FeedError::TooManyFeeds),
                 None => self.check_destination(&set, &config).await?,
             }
@@ -145,8 +154,15 @@ impl RouterHandle {
     }
 
     /// Succeeds once no group emits the feed's events. Its undelivered events are dropped, and its streams are removed.
-    pub async fn delete_feed(&self, id: &str) -> std::result::Result<(), FeedError> {
-        self.remove_feed(|feed| feed.id == id).await
+    ///
+    /// A feed that was created after `known_version` of the set is not found.
+    pub async fn delete_feed(
+        &self,
+        id: &str,
+        known_version: Option<u64>,
+    ) -> std::result::Result<(), FeedError> {
+        self.remove_feed(|feed| feed.id == id && known_version.is_none_or(|version| feed.serial.0 <= version))
+            .await
     }
 
     async fn remove_feed(&self, is_selected: impl Fn(&Feed) -> bool) -> std::result::Result<(), FeedError> {

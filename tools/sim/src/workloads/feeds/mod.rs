@@ -138,7 +138,7 @@ impl FeedWorkload {
     async fn create_feed(&self, client: &Client) -> Result<(), String> {
         let (config, capacity, cluster) = (self.config.clone(), self.outbox_capacity, &client.cluster);
         match send_request(client, async move |router| {
-            router.create_feed(FEED_ID.into(), config, capacity).await
+            router.create_feed(FEED_ID.into(), config, capacity, None).await
         })
         .await
         {
@@ -171,8 +171,8 @@ impl FeedWorkload {
         while client.cluster.clients_ended.sleep_unless_raised(draw_duration(200, 4000)).await {
             let (config, is_creation) = (build_config("temporary", 1), draw_chance(0.5));
             let result = send_request(&client, async move |router| match is_creation {
-                true => router.create_feed(TEMPORARY_FEED_ID.into(), config, 4).await.map(drop),
-                false => router.delete_feed(TEMPORARY_FEED_ID).await,
+                true => router.create_feed(TEMPORARY_FEED_ID.into(), config, 4, None).await.map(drop),
+                false => router.delete_feed(TEMPORARY_FEED_ID, None).await,
             });
             if result.await == Some(Ok(())) && !is_creation {
                 count_path("feed deleted");
@@ -416,7 +416,7 @@ async fn race_for_destination(client: Client) {
     };
     let list_feeds = async || send_request(&client, async |router| router.list_feeds().await).await;
     let create_feed =
-        async |router: RouterHandle| router.create_feed(CONTESTED_FEED_ID.into(), config, 1).await;
+        async |router: RouterHandle| router.create_feed(CONTESTED_FEED_ID.into(), config, 1, None).await;
     if let (Some(Err(FeedError::DestinationInUse(_))), _) =
         tokio::join!(send_request(&client, create_feed), create_stream)
         && let Some(Ok(set)) = list_feeds().await
@@ -431,7 +431,7 @@ async fn race_for_destination(client: Client) {
 }
 
 async fn delete_contested_feed(client: &Client) -> Result<(), String> {
-    match send_request(client, async |router| router.delete_feed(CONTESTED_FEED_ID).await).await {
+    match send_request(client, async |router| router.delete_feed(CONTESTED_FEED_ID, None).await).await {
         Some(Ok(()) | Err(FeedError::NotFound)) => Ok(()),
         result => Err(format!("the deletion of the contested feed gives {result:?}")),
     }
