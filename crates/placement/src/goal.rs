@@ -3,6 +3,9 @@
 //! A replica moves only if its node is not an active node of the group's cell, its zone holds too many of the
 //! group's replicas, or its node is over its share or short of disk space. Among equally loaded destinations, the one that shares the
 //! fewest groups with the remaining replicas is preferred, so that a failure's load spreads over the whole cell.
+//!
+//! If an operator removes or drains a node that is down, its replicas follow the zone rule of the nodes that are up.
+//! They return to their zone when it does.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -42,6 +45,9 @@ struct Layout<'a> {
     voters: &'a mut [NodeList],
     groups: Vec<usize>,
     rule: ZoneRule,
+    /// The zone limit if the holders that are down had left.
+    live_zone_limit: usize,
+    map: &'a ClusterMap,
     capacities: &'a ReplicaCapacities,
 }
 
@@ -62,7 +68,7 @@ pub(crate) fn compute_goal_within(
     let rule = ZoneRule::new(&nodes, map.replica_count.into());
     let mut voters: Vec<_> = map.groups.iter().map(|placement| placement.voters.clone()).collect();
     for cell in plan_cells(map, &nodes, rule, &is_up) {
-        let mut layout = Layout::new(&cell.nodes, &mut voters, rule, capacities, &is_up);
+        let mut layout = Layout::new(&cell.nodes, &mut voters, rule, map, capacities, &is_up);
         // New nodes first take their share of the resident groups, or they would only share groups with each other.
         layout.place_groups(&cell.resident_groups, &is_up);
         layout.place_groups(&cell.incoming_groups, &is_up);
@@ -75,6 +81,7 @@ impl<'a> Layout<'a> {
         nodes: &[ZonedNode<'a>],
         voters: &'a mut [NodeList],
         rule: ZoneRule,
+        map: &'a ClusterMap,
         capacities: &'a ReplicaCapacities,
         is_up: impl Fn(NodeId) -> bool,
     ) -> Self {
@@ -87,12 +94,15 @@ impl<'a> Layout<'a> {
             shared_counts: vec![0; nodes.len()],
         };
         let indexes = nodes.iter().enumerate().map(|(index, node)| (node.id, index)).collect();
+        let live_nodes: Vec<_> = nodes.iter().copied().filter(|node| is_up(node.id)).collect();
         Self {
             holders: nodes.iter().map(create_holder).collect(),
             indexes,
             voters,
             groups: Vec::new(),
             rule,
+            live_zone_limit: ZoneRule::new(&live_nodes, rule.replica_count).zone_limit.max(rule.zone_limit),
+            map,
             capacities,
         }
     }
@@ -175,12 +185,29 @@ impl<'a> Layout<'a> {
             if self.voters[group].len() > self.rule.replica_count {
                 self.remove_replica(group, node);
             } else if self.find_holder(node).is_none_or(exceeds_zone_share) {
-                self.move_replica(group, Some(node), isize::MAX, FillLevel::Repair);
+                let is_abandoned = !is_up(node) && self.is_leaving(node);
+                let max_zone_limit = if is_abandoned { self.live_zone_limit } else { self.rule.zone_limit };
+                for zone_limit in self.rule.zone_limit..=max_zone_limit {
+                    if self.voters[group].contains(&node) {
+                        self.move_within_zone_limit(
+                            group,
+                            Some(node),
+                            isize::MAX,
+                            FillLevel::Repair,
+                            zone_limit,
+                        );
+                    }
+                }
             }
         }
         for _ in self.voters[group].len()..self.rule.replica_count {
             self.move_replica(group, None, isize::MAX, FillLevel::Repair);
         }
+    }
+
+    fn is_leaving(&self, node: NodeId) -> bool {
+        let state = self.map.members.get(&node).map(|member| member.state);
+        matches!(state, Some(MemberState::Draining | MemberState::Removing))
     }
 
     /// Returns the group and the node of each replica that may move for balance.
@@ -219,6 +246,17 @@ impl<'a> Layout<'a> {
     /// Replaces `source`, or adds a replica, if there is a destination with an excess below `excess_limit`
     /// whose disk stays within `level`.
     fn move_replica(&mut self, group: usize, source: Option<NodeId>, excess_limit: isize, level: FillLevel) {
+        self.move_within_zone_limit(group, source, excess_limit, level, self.rule.zone_limit);
+    }
+
+    fn move_within_zone_limit(
+        &mut self,
+        group: usize,
+        source: Option<NodeId>,
+        excess_limit: isize,
+        level: FillLevel,
+        zone_limit: usize,
+    ) {
         let others: NodeList =
             self.voters[group].iter().copied().filter(|&node| Some(node) != source).collect();
         let count_shared_groups = |holder: &Holder| -> usize {
@@ -232,7 +270,7 @@ impl<'a> Layout<'a> {
             .filter(|holder| holder.is_up && holder.get_excess() < excess_limit)
             .filter(|holder| self.capacities.has_space(holder.id, holder.replica_count + 1, level))
             .filter(|holder| !self.voters[group].contains(&holder.id))
-            .filter(|holder| self.count_in_zone(&others, holder.zone) < self.rule.zone_limit)
+            .filter(|holder| self.count_in_zone(&others, holder.zone) < zone_limit)
             .min_by_key(|holder| {
                 (holder.get_excess(), count_shared_groups(holder), hash_replica(group, holder.id))
             })

@@ -639,3 +639,28 @@ fn keep_group_on_survivor_of_second_recovery() {
     model.run_for(1);
     assert_eq!(model.map.get_group(group).voters[..], [second_survivor]);
 }
+
+#[test]
+fn rebuild_replicas_of_removed_node_outside_its_dead_zone_and_move_them_back() {
+    let mut model = Model::create_cluster("abcabcabc", 36, 3);
+    let replica_count = model.count_replicas(2);
+    model.down_nodes.extend([2, 5, 8]);
+    model.run_for(10);
+    assert_eq!(model.run_second(&[MemberChange::Remove(vec![NodeId(2)])]), [Ok(())]);
+    model.run_for(20);
+    assert_eq!(model.map.members[&NodeId(2)].state, MemberState::Removed);
+    assert_eq!(model.copied_replica_count, replica_count);
+    model.down_nodes = [2].into();
+    model.run_for(100);
+    model.assert_zone_safety();
+}
+
+#[test]
+fn keep_replicas_of_live_draining_node_in_its_zone_while_its_peers_are_down() {
+    let mut model = Model::create_cluster("abcabcabc", 36, 3);
+    model.down_nodes.extend([5, 8]);
+    model.run_for(10);
+    assert_eq!(model.run_second(&[MemberChange::Drain(vec![NodeId(2)])]), [Ok(())]);
+    model.run_for(20);
+    assert_eq!(model.copied_replica_count, 0);
+}
