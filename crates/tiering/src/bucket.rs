@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,6 +25,8 @@ pub(crate) const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_SECOND: u64 = 128 << 10;
 /// S3's limit for one LIST response, and for one batch DELETE.
 pub(crate) const MAX_KEYS_PER_REQUEST: usize = 1000;
+/// A batch of deletions shrinks to this after timeouts. Without bulk deletions, the client sends 20 at once.
+const MIN_DELETION_COUNT: usize = 16;
 const MAX_PROBED_GET_BYTES: u64 = 256 << 10;
 const MAX_ATTEMPT_COUNT: u32 = 5;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -171,6 +173,8 @@ pub(crate) struct Bucket {
     attempts: Mutex<Attempts>,
     /// The size of the largest failed PUT, or zero once one of at least that size has succeeded.
     failed_put_bytes: AtomicU64,
+    /// How many keys the store deletes well within [`LIST_TIMEOUT`].
+    max_deletion_count: AtomicUsize,
     /// The start of the largest failed range, until one of at least that size has been answered.
     failed_get: Mutex<Option<(Path, Range<u64>)>>,
     /// When the store last refused a create-only PUT as unsupported.
@@ -189,6 +193,7 @@ impl Bucket {
             first_attempt,
             attempts,
             failed_put_bytes: AtomicU64::new(0),
+            max_deletion_count: AtomicUsize::new(MAX_KEYS_PER_REQUEST),
             failed_get: Mutex::default(),
             create_refusal_time: Mutex::default(),
         }
@@ -393,21 +398,27 @@ impl Bucket {
         }
     }
 
-    /// Succeeds only if none of `keys` exists afterwards.
-    pub async fn delete_objects(&self, group: GroupId, keys: &[ObjectKey]) -> Result<(), RequestError> {
-        self.delete_paths(keys.iter().map(|&key| format_object_path(self.cluster_id, group, key)).collect())
-            .await
+    /// Returns how many paths one call of [`Self::delete_paths`] should have.
+    pub fn get_max_deletion_count(&self) -> usize {
+        self.max_deletion_count.load(Ordering::Relaxed)
     }
 
     /// Succeeds only if none of `paths` exists afterwards.
     pub async fn delete_paths(&self, paths: Vec<Path>) -> Result<(), RequestError> {
+        let (path_count, start_time) = (paths.len(), Instant::now());
         // Every result is consumed, so that one failing key does not keep the others.
         let results = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
         let request = results.fold(Ok(()), async |outcome, result| match result {
             Ok(_) | Err(object_store::Error::NotFound { .. }) => outcome,
             Err(error) => Err(error),
         });
-        measure_request(&self.durations.delete, send_request(LIST_TIMEOUT, request)).await
+        let result = measure_request(&self.durations.delete, send_request(LIST_TIMEOUT, request)).await;
+        if start_time.elapsed() > LIST_TIMEOUT / 2 {
+            self.max_deletion_count.fetch_min((path_count / 2).max(MIN_DELETION_COUNT), Ordering::Relaxed);
+        } else if result.is_ok() && start_time.elapsed() < LIST_TIMEOUT / 4 {
+            self.max_deletion_count.fetch_max((2 * path_count).min(MAX_KEYS_PER_REQUEST), Ordering::Relaxed);
+        }
+        result
     }
 
     /// Lists about one response's worth of objects after `offset`. Foreign files are omitted.

@@ -7,13 +7,13 @@
 //! inputs, or the output of a merge by another copy of the cluster. The group then deletes no orphan, and no
 //! queued object that shares a segment with a missing one.
 
+use object_store::path::Path;
 use tailwater_streams::{Command, list_objects, list_queued_deletions};
 use tailwater_types::{ObjectKey, SegmentId};
 
 use super::references::GapCursor;
 use super::restore_plan::get_segments;
 use super::{GroupTask, MaintenanceError, Result};
-use crate::bucket::MAX_KEYS_PER_REQUEST;
 use crate::{TieringHost, WriteAccess, format_object_path};
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
@@ -33,10 +33,11 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 // The last list may be one of release 0.1, or a restore may have left gaps.
                 return self.publish_gaps(gap_cursor).await;
             }
+            let max_count = self.context.bucket.get_max_deletion_count();
             let (first_index, entries) = self
                 .read_view(move |view, header| {
                     let first_index = header.delete_queue.start.max(minimum_index);
-                    Ok((first_index, list_queued_deletions(view, first_index, MAX_KEYS_PER_REQUEST)?))
+                    Ok((first_index, list_queued_deletions(view, first_index, max_count)?))
                 })
                 .await?;
             // The distance, not the difference: a time from a clock that was far ahead must not block the queue.
@@ -108,10 +109,23 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     }
 
     pub(super) async fn delete_objects(&self, keys: &[ObjectKey]) -> Result<()> {
-        self.retry_request(async || {
-            self.verify_access(WriteAccess::Delete).await?;
-            Ok(self.context.bucket.delete_objects(self.led_group.group, keys).await?)
-        })
-        .await
+        let format_path =
+            |&key| format_object_path(self.context.bucket.cluster_id, self.led_group.group, key);
+        self.delete_paths(&keys.iter().map(format_path).collect::<Vec<_>>()).await
+    }
+
+    /// Deletes `paths` in batches, so that an attempt after a timeout is smaller, and repeats no earlier batch.
+    pub(super) async fn delete_paths(&self, mut paths: &[Path]) -> Result<()> {
+        let bucket = &self.context.bucket;
+        while !paths.is_empty() {
+            let delete_batch = async || {
+                self.verify_access(WriteAccess::Delete).await?;
+                let path_count = paths.len().min(bucket.get_max_deletion_count());
+                bucket.delete_paths(paths[..path_count].to_vec()).await?;
+                Ok(path_count)
+            };
+            paths = &paths[self.retry_request(delete_batch).await?..];
+        }
+        Ok(())
     }
 }

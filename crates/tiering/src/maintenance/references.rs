@@ -219,14 +219,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         } else {
             paths.pop();
         }
-        if paths.is_empty() {
-            return Ok(());
-        }
-        self.retry_request(async || {
-            self.verify_access(WriteAccess::Delete).await?;
-            Ok(bucket.delete_paths(paths.clone()).await?)
-        })
-        .await
+        self.delete_paths(&paths).await
     }
 
     /// Returns the group's last list in `bucket` whose key `is_usable`, or one without orphans and gaps.

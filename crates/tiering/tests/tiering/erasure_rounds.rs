@@ -172,3 +172,29 @@ async fn keep_objects_without_garbage_between_erased_ones() {
     assert!(list_stored_names(&node).await.iter().all(|name| name == "chat"));
     node.verify_streams().await;
 }
+
+/// The store deletes one key at a time, so the queue takes four times the timeout of a request.
+#[tokio::test(start_paused = true)]
+async fn drain_delete_queue_that_exceeds_the_timeout_of_a_request() {
+    let mut config = build_compaction_config(Duration::from_secs(1), 100);
+    config.lifecycle.gc_grace = Duration::from_secs(100);
+    let mut node = TestNode::start(1, config);
+    node.shard.write_access.set(WriteAccess::Upload);
+    for _ in 0..120 {
+        node.append_bytes(100);
+        node.drain_to_store().await;
+    }
+    node.shard.write_access.set(WriteAccess::Delete);
+    node.shard.apply_operation(GROUP, Operation::Delete);
+    node.run_with_checkpoints(30).await;
+    let count_queued =
+        |node: &TestNode| node.shard.open_view().get_header().unwrap().delete_queue.clone().count();
+    assert!(count_queued(&node) >= 120);
+    node.store.state.lock().max_round_trip_time = Duration::from_secs(2);
+    node.run_with_checkpoints(400).await;
+    assert!(
+        node.get_metrics().deleted_objects.get_value() >= 120,
+        "{} objects are queued",
+        count_queued(&node)
+    );
+}
