@@ -6,6 +6,8 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use tailwater_types::NodeId;
 
+use super::congestion::Congestion;
+
 /// A source that has running or waiting fetches.
 #[derive(Default)]
 struct Source {
@@ -20,6 +22,8 @@ struct Source {
 #[derive(Default)]
 struct State {
     sources: BTreeMap<NodeId, Source>,
+    /// Outlasts a source's fetches, because a failed one is repeated later.
+    congestions: BTreeMap<NodeId, Congestion>,
     start_count: u64,
 }
 
@@ -55,7 +59,7 @@ impl FetchQueue {
         permit
     }
 
-    /// Records the rate at which `source`, from which a fetch is running, must send to meet its deadline.
+    /// Records the rate at which `source`, from which a fetch is running, must send.
     pub fn set_min_rate(&self, source: NodeId, bytes_per_second: u64) {
         self.change_source(source, |source| source.min_bytes_per_second = bytes_per_second);
     }
@@ -69,15 +73,37 @@ impl FetchQueue {
             .fold(0, |sum, source| sum.saturating_add(source.min_bytes_per_second))
     }
 
-    /// Applies `change`, and then starts the fetches that may run.
+    /// Passes the congestion of `source` and its number of running fetches to `access`.
+    pub fn access_congestion<T>(
+        &self,
+        source: NodeId,
+        access: impl FnOnce(&mut Congestion, usize) -> T,
+    ) -> T {
+        let mut state = self.state.lock();
+        let running_count = state.sources.get(&source).map_or(0, |source| source.running_count);
+        let result = access(state.congestions.entry(source).or_default(), running_count);
+        self.start_fetches(&mut state);
+        result
+    }
+
     fn change_source(&self, source: NodeId, change: impl FnOnce(&mut Source)) {
-        let State { sources, start_count } = &mut *self.state.lock();
-        change(sources.entry(source).or_default());
+        let mut state = self.state.lock();
+        change(state.sources.entry(source).or_default());
+        self.start_fetches(&mut state);
+    }
+
+    fn start_fetches(&self, State { sources, congestions, start_count }: &mut State) {
         // The first source to offer snapshots must leave permits for the others, because a fetch can take minutes.
         let max_source_count = self.max_running_count.div_ceil(2);
+        let get_limit = |node| {
+            congestions.get(&node).map_or(usize::MAX, Congestion::get_max_running_count).min(max_source_count)
+        };
         while sources.values().map(|source| source.running_count).sum::<usize>() < self.max_running_count
-            && let Some(source) = (sources.values_mut())
-                .filter(|source| !source.waiters.is_empty() && source.running_count < max_source_count)
+            && let Some(source) = (sources.iter_mut())
+                .filter(|(node, source)| {
+                    !source.waiters.is_empty() && source.running_count < get_limit(**node)
+                })
+                .map(|(_, source)| source)
                 .min_by_key(|source| (source.running_count, source.start_sequence))
         {
             if source.waiters.pop_front().is_some_and(|sender| sender.send(()).is_ok()) {

@@ -7,6 +7,7 @@
 //! A receiver that has a checkpoint states its log index. If the source still has the keys that
 //! changed since then, it sends only those rows: a *delta*.
 
+mod congestion;
 mod fetch_queue;
 mod pacer;
 mod page;
@@ -38,12 +39,13 @@ pub type RaftStateFilter = fn(&Bytes) -> Result<Bytes, StoreError>;
 pub struct SnapshotConfig {
     /// A page ends once it has this many bytes. Raft messages to the same node can queue behind it.
     pub page_bytes: usize,
-    /// Most snapshots that this node receives at once, at most half of them from one source. Further fetches wait.
+    /// Most snapshots that this node receives at once, at most half of them from one source, and fewer from a slow one.
+    /// Further fetches wait.
     pub max_fetch_count: usize,
     /// Most snapshots that this node sends at once. A further one replaces a transfer that has made no
     /// progress for half of `request_timeout`, or is refused.
     pub max_session_count: usize,
-    /// How long a fetch waits for one page, and for a source that is at `max_session_count`.
+    /// How long a fetch waits for a source that is at `max_session_count`, and at least for one page.
     pub request_timeout: Duration,
     /// How long a source keeps the view of a transfer that requests nothing.
     pub session_timeout: Duration,
@@ -57,7 +59,7 @@ pub struct SnapshotConfig {
 pub struct SnapshotRates {
     /// Limits the pages that this node sends and receives together.
     pub max_bytes_per_second: u64,
-    /// The rate at which it must send to restore redundancy in time. Its receivers accept at least that.
+    /// The rate at which it must send to outpace the writes, and to restore redundancy in time. Its receivers accept at least that.
     pub min_send_bytes_per_second: u64,
 }
 

@@ -80,7 +80,7 @@ pub(crate) struct Page {
     pub(super) next_cursor: Option<Cursor>,
     /// Size of the rows and fragments.
     pub(super) byte_count: usize,
-    /// The rate at which the source must send all its snapshots to meet its deadline.
+    /// The rate at which the source must send all its snapshots.
     pub(super) min_bytes_per_second: u64,
 }
 

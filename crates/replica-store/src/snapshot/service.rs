@@ -10,7 +10,7 @@ use futures::future::try_join;
 use parking_lot::Mutex;
 use tailwater_types::{BlockingExecutor, Bytes, GroupId, NodeId, Priority, RunId};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::fetch_queue::FetchQueue;
 use super::pacer::Pacer;
@@ -342,10 +342,29 @@ impl<'a> Transfer<'a> {
         let waiter = Waiter { page_index: self.page_index, sender };
         self.context.waiters.lock().insert((self.source, self.transfer_id), waiter);
         self.send_request(request);
-        match timeout(self.context.config.request_timeout, receiver).await {
-            Ok(Ok(response)) => Ok(response),
-            Ok(Err(oneshot::Canceled)) | Err(_) => Err(FetchError::Unreachable),
+        self.wait_for_response(receiver).await.ok_or(FetchError::Unreachable)
+    }
+
+    /// Returns `None` after a timeout or a link reset.
+    async fn wait_for_response(&self, mut receiver: oneshot::Receiver<Response>) -> Option<Response> {
+        let (Context { fetches, config, .. }, source, start_time) =
+            (self.context, self.source, Instant::now());
+        let mut timeout = fetches.access_congestion(source, |congestion, _| congestion.get_timeout(config));
+        while start_time.elapsed() < timeout {
+            if let Ok(result) = timeout_at(start_time + timeout, &mut receiver).await {
+                let response = result.ok()?;
+                fetches.access_congestion(source, |congestion, running_count| {
+                    congestion.record_response(start_time, running_count, config)
+                });
+                return Some(response);
+            }
+            timeout =
+                fetches.access_congestion(source, |congestion, _| congestion.extend_timeout(timeout, config));
         }
+        fetches.access_congestion(source, |congestion, running_count| {
+            congestion.record_timeout(start_time, running_count)
+        });
+        None
     }
 
     fn send_request(&self, request: Request) {

@@ -171,6 +171,16 @@ impl Network {
         config: SnapshotConfig,
         filter: impl FnMut(NodeId, Bytes) -> Option<Bytes> + Send + 'static,
     ) -> Self {
+        Self::connect_at_rate(stores, config, None, filter)
+    }
+
+    /// Like [`Self::connect`], but the responses share a link of `bytes_per_second`.
+    pub fn connect_at_rate(
+        stores: [&Arc<ReplicaStore>; 2],
+        config: SnapshotConfig,
+        bytes_per_second: Option<u32>,
+        filter: impl FnMut(NodeId, Bytes) -> Option<Bytes> + Send + 'static,
+    ) -> Self {
         let (sender, mut messages) = tokio::sync::mpsc::unbounded_channel();
         let filter = Mutex::new(filter);
         let send = Arc::new(move |destination, message| {
@@ -193,10 +203,21 @@ impl Network {
             service
         });
         let [source, receiver] = services.clone();
+        let (link, mut responses) = tokio::sync::mpsc::unbounded_channel::<Bytes>();
+        let slow_receiver = receiver.clone();
+        tasks.spawn(async move {
+            while let Some((payload, rate)) = responses.recv().await.zip(bytes_per_second) {
+                tokio::time::sleep(Duration::from_secs(payload.len() as u64) / rate).await;
+                slow_receiver.receive_message(SOURCE, payload);
+            }
+        });
         tasks.spawn(async move {
             while let Some((destination, payload)) = messages.recv().await {
-                let from = if destination == SOURCE { RECEIVER } else { SOURCE };
-                services[destination.0 as usize].receive_message(from, payload);
+                match destination {
+                    RECEIVER if bytes_per_second.is_some() => drop(link.send(payload)),
+                    RECEIVER => services[RECEIVER.0 as usize].receive_message(SOURCE, payload),
+                    _ => services[SOURCE.0 as usize].receive_message(RECEIVER, payload),
+                }
             }
         });
         Self { source, receiver, _tasks: tasks }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tailwater_replica_store::{
     Checkpoint, FetchError, ReplicaStore, SnapshotConfig, SnapshotRates, StoreConfig, StoreError,
 };
@@ -446,5 +446,38 @@ async fn pace_pages_by_spare_rate_without_timeout() {
         });
         scenario.assert_transfer_succeeds(&network).await;
         assert!(expected_ms.contains(&start_time.elapsed().as_millis()), "{:?}", start_time.elapsed());
+    }
+}
+
+/// Copies 24 groups of five pages, and repeats failed fetches as a shard does. The link passes a page in `page_seconds`.
+async fn assert_slow_link_is_used_efficiently(page_seconds: f64) {
+    const PAGE_BYTES: usize = 16 << 10;
+    let config = StoreConfig { min_available_bytes: 0, ..StoreConfig::default() };
+    let (source, receiver) = (Storage::default().open(config.clone()), Storage::default().open(config));
+    let mut model = GroupModel::default();
+    (0..80u8).for_each(|index| model.change_row(vec![index], Some(vec![index; 1000].into())));
+    let groups = || (0..24).map(GroupId);
+    write_groups(&source, groups().map(|group| model.clone().take_checkpoint(group)).collect(), 0);
+    let config = SnapshotConfig { page_bytes: PAGE_BYTES, ..SnapshotConfig::default() };
+    let rate = (PAGE_BYTES as f64 / page_seconds) as u32;
+    let network =
+        Network::connect_at_rate([&source, &receiver], config, Some(rate), |_, payload| Some(payload));
+    let fetch_group = async |group| while network.receiver.fetch_snapshot(SOURCE, group).await.is_err() {};
+    let min_duration = Duration::from_secs(24 * 80_000) / rate;
+    let result = tokio::time::timeout(min_duration.mul_f64(1.5), join_all(groups().map(fetch_group))).await;
+    assert!(result.is_ok(), "{:?} at {page_seconds} s for a page", network.receiver.get_stats());
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_many_groups_over_link_whose_queue_exceeds_request_timeout() {
+    for page_seconds in [0.1, 0.9, 3.0] {
+        assert_slow_link_is_used_efficiently(page_seconds).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_many_groups_although_one_page_exceeds_request_timeout() {
+    for page_seconds in [7.0, 15.0] {
+        assert_slow_link_is_used_efficiently(page_seconds).await;
     }
 }
