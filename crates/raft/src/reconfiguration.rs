@@ -5,23 +5,30 @@ use tailwater_types::{LogIndex, Membership, NodeId, NodeList, Payload, RaftBody,
 use crate::replica::Role;
 use crate::{Environment, Log, Replica, get_members, is_member};
 
-/// A learner is promoted once it is within this many entries of the commit index.
+/// A follower within this many entries of the commit index is current, however long they take.
 const MAX_PROMOTION_LAG: u64 = 256;
 
 impl Replica {
     /// Takes the next step toward the voters `target`, if this replica leads and the previous step
     /// is committed. Call it repeatedly; `target` may change at any time.
-    pub fn advance_membership(&mut self, target: &[NodeId]) {
+    ///
+    /// A learner is promoted once it is close to the commit index, or holds `recent_commit_index`. No commit waits for
+    /// it, so in a busy group even a short delay keeps it many entries behind.
+    pub fn advance_membership(&mut self, target: &[NodeId], recent_commit_index: Option<LogIndex>) {
         let is_settled = self.log.get_membership_index() <= self.commit_index;
         if target.is_empty() || !is_settled || !self.is_established_leader() || !self.accepts_proposals() {
             return;
         }
-        if let Some(membership) = self.plan_membership(target) {
+        if let Some(membership) = self.plan_membership(target, recent_commit_index) {
             self.append_membership(membership);
         }
     }
 
-    fn plan_membership(&self, target: &[NodeId]) -> Option<Membership> {
+    fn plan_membership(
+        &self,
+        target: &[NodeId],
+        recent_commit_index: Option<LogIndex>,
+    ) -> Option<Membership> {
         let current = self.log.get_membership();
         if !current.outgoing_voters.is_empty() {
             return Some(Membership { outgoing_voters: NodeList::new(), ..current.clone() });
@@ -42,7 +49,8 @@ impl Replica {
                     follower.node == node
                         && follower.is_replicating
                         && follower.match_index >= self.log.get_membership_index()
-                        && follower.match_index + MAX_PROMOTION_LAG >= self.commit_index
+                        && (follower.match_index + MAX_PROMOTION_LAG >= self.commit_index
+                            || recent_commit_index.is_some_and(|index| follower.match_index >= index))
                 })
         };
         let joint = Membership {

@@ -3,8 +3,8 @@
 //! A follower that installs a snapshot and still needs another is *overtaken*. After that has happened
 //! repeatedly, the leader *reserves* half of the shard's log memory for the entries after the next snapshot,
 //! and refuses the group's writes while that half is full. The memory budget takes precedence, except at a sole voter. Only
-//! one group of a shard has a reservation, which is short, and a slow follower gets none. Learners are promoted
-//! together, so they share a reservation and keep it until their promotion.
+//! one group of a shard has a reservation. Its refusals are short, and a follower that would need longer ones gets none.
+//! Learners are promoted together, so they share a reservation and keep it until their promotion.
 //! See `journal/catch-up.md`.
 
 use std::time::Duration;
@@ -18,7 +18,8 @@ use crate::log_cache::LogPressure;
 
 /// Each delta is smaller than the one before, so a follower often succeeds without a reservation.
 const MIN_OVERTAKEN_COUNT: u32 = 2;
-const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(10);
+/// A reservation ends this long after it has first delayed a write.
+const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(10);
 /// A reservation lasts for two of the follower's transfers plus this.
 const RESERVATION_SLACK: Duration = Duration::from_secs(1);
 /// After a reservation has refused writes, the next one waits this many times as long.
@@ -58,6 +59,11 @@ impl Reservation {
     pub(crate) fn covers_follower(&self, node: NodeId, membership: &Membership) -> bool {
         node == self.node || [node, self.node].iter().all(|node| membership.learners.contains(node))
     }
+
+    /// Runs while the reservation delays writes.
+    fn limit_deadline(&mut self, now: Duration) {
+        self.deadline = self.deadline.min(now + MAX_REFUSAL_DURATION);
+    }
 }
 
 /// A shard's only reservation.
@@ -72,18 +78,21 @@ impl ReservationSlot {
         self.reservation.filter(|reservation| reservation.group == group)
     }
 
-    /// Returns false if the slot is in use, or the follower's `transfer_time` is too long.
+    /// Returns false if the slot is in use, or the follower's `transfer_time` far exceeds `fill_time`, in which the
+    /// group's writes fill the reserved memory.
     fn reserve(
         &mut self,
         group: GroupId,
         node: NodeId,
         index: LogIndex,
         transfer_time: Duration,
+        fill_time: Duration,
         now: Duration,
     ) -> bool {
         let duration = 2 * transfer_time + RESERVATION_SLACK;
-        let is_granted =
-            self.reservation.is_none() && now >= self.available_at && duration <= MAX_RESERVATION_DURATION;
+        let is_granted = self.reservation.is_none()
+            && now >= self.available_at
+            && transfer_time + RESERVATION_SLACK <= fill_time + MAX_REFUSAL_DURATION;
         if is_granted {
             self.reservation =
                 Some(Reservation { group, node, index, deadline: now + duration, first_refusal_at: None });
@@ -94,13 +103,16 @@ impl ReservationSlot {
     /// Returns whether to refuse a write that does not fit into the log memory of a reservation of `group`.
     fn refuse_write(&mut self, group: GroupId, now: Duration) -> bool {
         let reservation = self.reservation.as_mut().filter(|reservation| reservation.group == group);
-        reservation.map(|reservation| reservation.first_refusal_at.get_or_insert(now)).is_some()
+        let Some(reservation) = reservation else { return false };
+        reservation.first_refusal_at.get_or_insert(now);
+        reservation.limit_deadline(now);
+        true
     }
 
     fn release(&mut self, now: Duration) {
         if let Some(refused_at) = self.reservation.take().and_then(|reservation| reservation.first_refusal_at)
         {
-            self.available_at = now + COOLDOWN_FACTOR * (now - refused_at).min(MAX_RESERVATION_DURATION);
+            self.available_at = now + COOLDOWN_FACTOR * (now - refused_at).min(MAX_REFUSAL_DURATION);
         }
     }
 }
@@ -108,6 +120,9 @@ impl ReservationSlot {
 impl Group {
     /// Handles the rejection of an append at or before the log's base, by a follower whose log ends at `index`.
     pub(crate) fn note_lagging_follower(&mut self, node: NodeId, index: LogIndex, context: &mut Context) {
+        let reserved_bytes = context.get_log_budget_bytes() as f64 / 2.0;
+        let fill_time =
+            Duration::from_secs_f64(reserved_bytes / self.get_lagging_write_rate(context.now).max(1) as f64);
         let (catch_up, now) = (self.leader.catch_up.get_or_insert_default(), context.now);
         let followers = &mut catch_up.followers;
         let Some(follower) = followers.iter_mut().find(|follower| follower.node == node) else {
@@ -119,7 +134,14 @@ impl Group {
         let transfer_time = now - std::mem::replace(&mut follower.reported_at, now);
         follower.overtaken_count = follower.overtaken_count.saturating_add(1);
         if follower.overtaken_count >= MIN_OVERTAKEN_COUNT
-            && context.reservation_slot.reserve(self.id, node, self.get_applied_index(), transfer_time, now)
+            && context.reservation_slot.reserve(
+                self.id,
+                node,
+                self.get_applied_index(),
+                transfer_time,
+                fill_time,
+                now,
+            )
         {
             tracing::debug!(group = %self.id, follower = %node, ?transfer_time, "reserving log memory");
             context.stats.log_reservation_count += 1;
@@ -182,9 +204,13 @@ impl Shard {
     /// Ends the reservation if it has expired, or its follower has caught up or cannot.
     pub(crate) fn check_reservation(&mut self) {
         let context = &mut self.context;
-        let Some(Reservation { group, node, deadline, .. }) = context.reservation_slot.reservation else {
-            return;
-        };
+        let log_budget_bytes = context.get_log_budget_bytes();
+        let Some(reservation) = &mut context.reservation_slot.reservation else { return };
+        // A sole voter keeps its entries even then, and all writes of the shard wait.
+        if self.log_bytes > log_budget_bytes {
+            reservation.limit_deadline(context.now);
+        }
+        let Reservation { group, node, deadline, .. } = *reservation;
         let group = self.groups.get_mut(group).expect("groups are never dropped");
         let is_behind = |follower: tailwater_raft::FollowerStatus| {
             follower.node == node && follower.match_index < group.get_applied_index()
@@ -208,23 +234,37 @@ mod tests {
     const GROUP: GroupId = GroupId(0);
     const SECOND: Duration = Duration::from_secs(1);
 
+    /// Requests a reservation for a group that fills the reserved memory in a second.
+    fn reserve(slot: &mut ReservationSlot, group: GroupId, transfer_time: Duration, now: Duration) -> bool {
+        slot.reserve(group, NodeId(2), LogIndex(7), transfer_time, SECOND, now)
+    }
+
     #[test]
     fn refuse_reservation_to_slow_follower_and_second_group() {
         let mut slot = ReservationSlot::default();
-        assert!(!slot.reserve(GROUP, NodeId(2), LogIndex(7), 5 * SECOND, SECOND));
+        assert!(!reserve(&mut slot, GROUP, 11 * SECOND, SECOND));
         assert!(!slot.refuse_write(GROUP, SECOND));
-        assert!(slot.reserve(GROUP, NodeId(2), LogIndex(7), 4 * SECOND, SECOND));
-        assert!(!slot.reserve(GroupId(1), NodeId(2), LogIndex(7), SECOND, SECOND));
+        assert!(reserve(&mut slot, GROUP, 10 * SECOND, SECOND));
+        assert!(!reserve(&mut slot, GroupId(1), SECOND, SECOND));
         assert!(!slot.refuse_write(GroupId(1), SECOND));
+    }
+
+    #[test]
+    fn end_long_reservation_ten_seconds_after_its_first_refusal() {
+        let mut slot = ReservationSlot::default();
+        assert!(slot.reserve(GROUP, NodeId(2), LogIndex(7), 60 * SECOND, 55 * SECOND, Duration::ZERO));
+        assert_eq!(slot.get_reservation(GROUP).unwrap().deadline, 121 * SECOND);
+        assert!(slot.refuse_write(GROUP, 30 * SECOND) && slot.refuse_write(GROUP, 35 * SECOND));
+        assert_eq!(slot.get_reservation(GROUP).unwrap().deadline, 40 * SECOND);
     }
 
     #[test]
     fn refuse_writes_for_at_most_a_fifth_of_the_time() {
         let mut slot = ReservationSlot::default();
-        assert!(slot.reserve(GROUP, NodeId(2), LogIndex(7), SECOND, Duration::ZERO));
+        assert!(reserve(&mut slot, GROUP, SECOND, Duration::ZERO));
         assert!(slot.refuse_write(GROUP, SECOND));
         slot.release(3 * SECOND);
-        assert!(!slot.reserve(GROUP, NodeId(2), LogIndex(8), SECOND, 10 * SECOND));
-        assert!(slot.reserve(GROUP, NodeId(2), LogIndex(8), SECOND, 11 * SECOND));
+        assert!(!reserve(&mut slot, GROUP, SECOND, 10 * SECOND));
+        assert!(reserve(&mut slot, GROUP, SECOND, 11 * SECOND));
     }
 }

@@ -53,38 +53,44 @@ impl CatchUpBudget {
     }
 }
 
-/// The writes to a group since one of its live followers began to lag.
-#[derive(Debug, Clone, Copy)]
+/// The growth of a log since a live peer began to need a copy from it.
+#[derive(Debug)]
 pub(crate) struct LaggingWrites {
     start_time: Duration,
     byte_count: u64,
 }
 
-impl LaggingWrites {
-    pub(crate) fn record_write(&mut self, byte_count: usize) {
-        self.byte_count += byte_count as u64;
-    }
-
-    pub(crate) fn get_bytes_per_second(self, now: Duration) -> u64 {
-        self.byte_count / (now - self.start_time).as_secs().max(1)
-    }
-}
-
 impl Group {
-    /// Adds the entries since the last flush to the budgets of the followers that lag, and starts or ends [`LaggingWrites`].
+    /// Adds the entries since the last flush to the budgets of the followers that lag, and to [`LaggingWrites`].
     #[inline]
     pub(crate) fn refund_new_entries(&mut self, context: &mut Context) {
-        let mut has_lagging_follower = self.leader.catch_up.is_some();
+        let mut has_lagging_peer = self.is_snapshot_source(context.now);
         for follower in self.replica.iter_followers() {
             if follower.has_unsent_entries && context.health.is_up(follower.node) {
-                has_lagging_follower = true;
+                has_lagging_peer = true;
                 *context.catch_up_budget.sent_bytes.entry(follower.node).or_default() -=
                     self.get_unaccounted_log_bytes() as i64;
             }
         }
-        let new_writes = LaggingWrites { start_time: context.now, byte_count: 0 };
-        self.leader.lagging_writes =
-            has_lagging_follower.then(|| self.leader.lagging_writes.unwrap_or(new_writes));
+        if has_lagging_peer {
+            let byte_count = self.get_unaccounted_log_bytes() as u64;
+            let create_writes = || Box::new(LaggingWrites { start_time: context.now, byte_count: 0 });
+            self.lagging_writes.get_or_insert_with(create_writes).byte_count += byte_count;
+        } else {
+            self.lagging_writes = None;
+        }
+    }
+
+    /// Returns whether a peer needs a snapshot that it may fetch from this replica. A corrupt one tries all voters.
+    #[inline]
+    pub(crate) fn is_snapshot_source(&self, now: Duration) -> bool {
+        self.leader.catch_up.is_some() || self.has_corrupt_peer(now)
+    }
+
+    /// Returns the bytes a second by which the log grows, or zero unless a peer needs a copy from it.
+    pub(crate) fn get_lagging_write_rate(&self, now: Duration) -> u64 {
+        let writes = self.lagging_writes.as_ref();
+        writes.map_or(0, |writes| writes.byte_count / (now - writes.start_time).as_secs().max(1))
     }
 
     /// Returns whether the group cannot commit until a copy to or from this replica has finished.

@@ -261,6 +261,8 @@ impl Shard {
             } else {
                 group.request_own_checkpoint(&mut self.context);
             }
+        } else {
+            group.pause_overtaken_repair(self.context.now);
         }
         is_accepted
     }

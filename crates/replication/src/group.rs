@@ -15,7 +15,7 @@ use crate::admission::Admission;
 use crate::apply::ApplyProgress;
 use crate::archive_lookups::ArchiveLookups;
 use crate::catch_up::ReservationSlot;
-use crate::catch_up_budget::CatchUpBudget;
+use crate::catch_up_budget::{CatchUpBudget, LaggingWrites};
 use crate::checkpoint::CheckpointState;
 use crate::delay_watermarks::DelayWatermarks;
 use crate::directory::DirectoryDependents;
@@ -173,6 +173,7 @@ pub(crate) struct Group {
     pub(crate) timers: Timers,
     pub(crate) target: Target,
     pub(crate) log_share: LogShare,
+    pub(crate) lagging_writes: Option<Box<LaggingWrites>>,
     pub(crate) snapshot_fetch: SnapshotFetch,
     pub(crate) repair: Option<Box<Repair>>,
     pub(crate) state_check: StateCheck,
@@ -193,6 +194,7 @@ impl Group {
             timers: Timers::new(now),
             target: Target::default(),
             log_share: LogShare::default(),
+            lagging_writes: None,
             snapshot_fetch: SnapshotFetch::default(),
             repair: None,
             state_check: StateCheck::default(),

@@ -3,7 +3,6 @@
 use tailwater_types::{ClusterVersion, LogIndex, Term};
 
 use crate::catch_up::CatchUp;
-use crate::catch_up_budget::LaggingWrites;
 use crate::group::{Context, Group};
 use crate::leader_clock::LeaderClock;
 use crate::parking::ParkedWrites;
@@ -13,6 +12,7 @@ use crate::queries::QueryQueue;
 use crate::reads::ReadQueue;
 use crate::state_check::Comparison;
 use crate::subscriptions::Subscriptions;
+use crate::target::CommitHistory;
 
 /// Invariant: all requests and subscriptions were accepted in `term`.
 #[derive(Default)]
@@ -31,7 +31,7 @@ pub(crate) struct LeaderState {
     pub(crate) last_eviction: (Option<Term>, LogIndex),
     pub(crate) clock: LeaderClock,
     pub(crate) catch_up: Option<Box<CatchUp>>,
-    pub(crate) lagging_writes: Option<LaggingWrites>,
+    pub(crate) commit_history: Option<Box<CommitHistory>>,
     pub(crate) comparison: Option<Box<Comparison>>,
 }
 
@@ -81,7 +81,7 @@ impl Group {
         if term.is_some() {
             self.record_unknown_tails(context);
         }
-        (self.leader.catch_up, self.leader.comparison) = (None, None);
+        (self.leader.catch_up, self.leader.commit_history, self.leader.comparison) = (None, None, None);
         self.handle_role_change(context);
     }
 }

@@ -137,6 +137,9 @@ impl Group {
                     entries.clear();
                     self.skip_ahead(from, *commit_index, context);
                 }
+                if !entries.is_empty() && self.refuse_entries_for_repair(*commit_index, context) {
+                    entries.clear();
+                }
                 // The leader sends dropped entries again when its next append is rejected.
                 let is_apply_behind = self.get_applied_index() < self.replica.get_commit_index();
                 if context.memory.is_backlogged() || (context.memory.is_overloaded() && is_apply_behind) {

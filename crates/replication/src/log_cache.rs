@@ -42,11 +42,11 @@ pub(crate) struct LogShare(usize);
 impl Group {
     pub(crate) fn compact_log(&mut self, pressure: LogPressure, context: &Context) {
         // A repair may have to apply the retained entries again.
-        if pressure < LogPressure::High
-            && self.is_corrupt(context.now)
-            && !self.must_keep_diverged_state(context)
-        {
-            return;
+        if self.is_corrupt(context.now) && !self.must_keep_diverged_state(context) {
+            if pressure < LogPressure::High {
+                return;
+            }
+            self.note_freed_entries();
         }
         let reservation = context.reservation_slot.get_reservation(self.id);
         let membership = self.replica.get_log().get_membership();

@@ -2,7 +2,8 @@
 //!
 //! Corruption in a checkpoint does not affect the log, term or vote, so the replica keeps counting toward
 //! its quorum. It hands over leadership, stages a peer's snapshot, and only then drops its own copy.
-//! If the snapshot is behind, the replica applies its retained log again.
+//! If the snapshot is behind, the replica applies its retained log again. If it had to free that log during the
+//! transfer, it *pauses*: it takes no entries until the next snapshot has arrived, and then catches up like any follower.
 
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ const PEER_CORRUPTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// A report outlasts corruption that an upload has ended. It confirms that a peer cannot replace this replica
 /// only if it arrives this long after the start of this replica's corruption.
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
+/// A paused replica takes entries again if the others have committed none without it in this time.
+const MAX_COMMIT_WAIT: Duration = Duration::from_millis(500);
 /// The least interval between the snapshots by which a full follower skips ahead.
 const SKIP_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -41,6 +44,17 @@ pub(crate) struct Repair {
     attempt_count: u32,
     next_skip_at: Duration,
     corrupt_peers: SmallVec<[CorruptPeer; 2]>,
+    /// Whether memory pressure has freed entries since the corruption began.
+    has_freed_entries: bool,
+    pause: Option<Pause>,
+}
+
+/// Keeps the log of a corrupt replica from moving past the next snapshot.
+#[derive(Debug)]
+struct Pause {
+    /// The peers first write a checkpoint that includes the whole log.
+    fetch_time: Duration,
+    first_refusal_at: Option<Duration>,
 }
 
 /// A peer's last [`RaftBody::Corrupt`] or [`RaftBody::Unreadable`].
@@ -59,6 +73,13 @@ impl Group {
     pub(crate) fn is_peer_corrupt(&self, node: NodeId, now: Duration) -> bool {
         let is_reported = |peer: &CorruptPeer| peer.node == node && now < peer.expires_at;
         self.repair.as_ref().is_some_and(|repair| repair.corrupt_peers.iter().any(is_reported))
+    }
+
+    #[inline]
+    pub(crate) fn has_corrupt_peer(&self, now: Duration) -> bool {
+        self.repair
+            .as_ref()
+            .is_some_and(|repair| repair.corrupt_peers.iter().any(|peer| now < peer.expires_at))
     }
 
     /// Returns whether this replica is corrupt and another one may answer in its place, if only after an outage.
@@ -114,6 +135,7 @@ impl Group {
     pub(crate) fn finish_repair(&mut self, context: &mut Context) {
         if let Some(repair) = self.repair.as_mut().filter(|repair| repair.attempt_count > 0) {
             (repair.attempt_count, repair.corrupt_until) = (0, Duration::ZERO);
+            repair.pause = None;
             self.notify_members(RaftBody::Repaired, context);
         }
     }
@@ -160,6 +182,7 @@ impl Group {
         let repair = self.repair.get_or_insert_default();
         if now >= repair.corrupt_until {
             (repair.corrupt_since, repair.attempt_count, repair.next_attempt_at) = (now, 0, now);
+            (repair.has_freed_entries, repair.pause) = (false, None);
         }
         repair.corrupt_until = now + OWN_CORRUPTION_TIMEOUT;
         if now < repair.next_attempt_at {
@@ -169,8 +192,12 @@ impl Group {
         repair.attempt_count += 1;
         repair.next_attempt_at =
             now + MAX_ATTEMPT_INTERVAL.min(REPAIR_INTERVAL * (1 << attempt_index.min(8)));
-        let index =
-            if self.must_keep_diverged_state(context) { LogIndex::ZERO } else { self.get_min_repair_index() };
+        let fetch_time = repair.pause.as_ref().map(|pause| pause.fetch_time);
+        let index = match fetch_time {
+            _ if self.must_keep_diverged_state(context) => LogIndex::ZERO,
+            Some(_) => self.replica.get_log().get_last().index,
+            None => self.get_min_repair_index(),
+        };
         let report = if is_unreadable { RaftBody::Unreadable { index } } else { RaftBody::Corrupt { index } };
         self.notify_members(report, context);
         self.schedule_leader_tasks_now(now);
@@ -181,6 +208,7 @@ impl Group {
             sources = self.list_live_peers(context);
         }
         if attempt_index > 0
+            && fetch_time.is_none_or(|time| time <= now)
             && !sources.is_empty()
             && !self.replica.is_leader()
             && !self.snapshot_fetch.is_running()
@@ -204,6 +232,47 @@ impl Group {
         self.is_corrupt(now)
             && !self.replica.is_leader()
             && replayable_indexes.contains(&source.applied.index)
+    }
+
+    /// Runs when memory pressure frees entries that a repair may have needed.
+    pub(crate) fn note_freed_entries(&mut self) {
+        if let Some(repair) = &mut self.repair {
+            repair.has_freed_entries = true;
+        }
+    }
+
+    /// Runs when a fetched snapshot is not installed.
+    pub(crate) fn pause_overtaken_repair(&mut self, now: Duration) {
+        if let Some(repair) = self.repair.as_mut().filter(|repair| repair.has_freed_entries) {
+            repair.pause = Some(Pause { fetch_time: now + MAX_ATTEMPT_INTERVAL, first_refusal_at: None });
+            repair.next_attempt_at = now;
+        }
+    }
+
+    /// Runs when a fetch has ended. After a failure, only the entry of an upload may end the corruption.
+    pub(crate) fn end_repair_pause(&mut self) {
+        if let Some(repair) = &mut self.repair {
+            repair.pause = None;
+        }
+    }
+
+    /// Returns whether this follower must drop the entries of an append, because it is paused and no commit needs it.
+    #[inline]
+    pub(crate) fn refuse_entries_for_repair(
+        &mut self,
+        leader_commit_index: LogIndex,
+        context: &Context,
+    ) -> bool {
+        let (now, log) = (context.now, self.replica.get_log());
+        let is_paused = |repair: &Repair| repair.pause.is_some() && now < repair.corrupt_until;
+        let can_commit =
+            |node| context.health.can_acknowledge(node, self.id) && !self.is_peer_corrupt(node, now);
+        if !self.repair.as_deref().is_some_and(is_paused) || !has_quorum(log.get_membership(), can_commit) {
+            return false;
+        }
+        let Some(pause) = self.repair.as_mut().and_then(|repair| repair.pause.as_mut()) else { return false };
+        leader_commit_index > log.get_last().index
+            || now < *pause.first_refusal_at.get_or_insert(now) + MAX_COMMIT_WAIT
     }
 
     /// Returns whether this follower's disk is full and the other voters can commit without it.

@@ -82,6 +82,7 @@ impl Group {
 
     /// Returns whether a fetched snapshot of the same epoch may replace the state machine, which may have diverged during the fetch.
     pub(crate) fn end_snapshot_fetch(&mut self, context: &Context) -> bool {
+        self.end_repair_pause();
         std::mem::take(&mut self.snapshot_fetch).divergence_index == self.state_check.get_divergence_index()
             && !self.must_keep_diverged_state(context)
     }

@@ -2,7 +2,7 @@
 
 use tailwater_streams::ClusterMetadata;
 use tailwater_types::{
-    GroupId, LogPosition, NodeId, NodeList, RaftBody, RaftMessage, Request, Term, VotePhase,
+    GroupId, LogIndex, LogPosition, NodeId, NodeList, RaftBody, RaftMessage, Request, Term, VotePhase,
 };
 
 use crate::Shard;
@@ -33,11 +33,21 @@ impl Target {
     }
 }
 
+/// A leader's commit indexes at its last two heartbeats during a move, the older one first.
+#[derive(Debug, Default)]
+pub(crate) struct CommitHistory([Option<LogIndex>; 2]);
+
+impl CommitHistory {
+    /// Returns the index that `commit_index` displaces, which is at most a second old.
+    fn add_index(&mut self, commit_index: LogIndex) -> Option<LogIndex> {
+        let [older_index, newer_index] = self.0;
+        self.0 = [newer_index, Some(commit_index)];
+        older_index
+    }
+}
+
 impl Group {
     pub(crate) fn add_load(&mut self, request: &Request) {
-        if let (Some(writes), Request::Write(command)) = (&mut self.leader.lagging_writes, request) {
-            writes.record_write(command.operation.get_byte_count());
-        }
         self.target.load_count += match request {
             Request::Write(command) => 1 + (command.operation.get_byte_count() / BYTES_PER_LOAD_UNIT) as u64,
             Request::Read(_) | Request::Query(_) => 1,
@@ -54,9 +64,13 @@ impl Group {
     pub(crate) fn advance_membership(&mut self) {
         let membership = self.replica.get_log().get_membership();
         if self.target.is_moving {
-            self.replica.advance_membership(&self.target.voters);
-        } else if !membership.outgoing_voters.is_empty() {
-            self.replica.advance_membership(&membership.voters.clone());
+            let recent_index =
+                self.leader.commit_history.get_or_insert_default().add_index(self.replica.get_commit_index());
+            return self.replica.advance_membership(&self.target.voters, recent_index);
+        }
+        self.leader.commit_history = None;
+        if !membership.outgoing_voters.is_empty() {
+            self.replica.advance_membership(&membership.voters.clone(), None);
         }
     }
 

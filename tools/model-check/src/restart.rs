@@ -174,7 +174,7 @@ impl RestartModel {
         let target: Vec<NodeId> = cluster.list_nodes().filter(|id| id.0 != removed_node).collect();
         cluster.start_campaign(NodeId(0));
         cluster.deliver_all();
-        cluster.call_replica(NodeId(0), |replica, _| replica.advance_membership(&target));
+        cluster.call_replica(NodeId(0), |replica, _| replica.advance_membership(&target, None));
         cluster.deliver_all();
         cluster.send_heartbeat(NodeId(0));
         cluster.deliver_all();
@@ -346,7 +346,7 @@ impl Model for RestartModel {
             }),
             Read(id) => cluster.start_read(id),
             AdvanceMembership(id) => {
-                cluster.call_replica(id, |replica, _| replica.advance_membership(&self.target))?
+                cluster.call_replica(id, |replica, _| replica.advance_membership(&self.target, None))?
             }
             Restart(id, fault) => cluster.restart_node(id, fault),
             LosePower => cluster.list_nodes().for_each(|id| cluster.restart_node(id, Fault::Reboot)),

@@ -32,7 +32,7 @@ impl LoadController {
     pub fn get_snapshot_rates(&self) -> SnapshotRates {
         SnapshotRates {
             max_bytes_per_second: self.pacer.get_rates().replica_copies,
-            min_send_bytes_per_second: self.pacer.get_deadline_rate(),
+            min_send_bytes_per_second: self.pacer.get_min_send_rate(),
         }
     }
 

@@ -36,6 +36,8 @@ const MAX_FOLLOWER_DELAY: Duration = Duration::from_millis(100);
 /// Copies get at least this multiple of the writes to one lagging group, so that its follower catches up in a fraction
 /// of the time for which it was absent, and each snapshot is much smaller than the one before.
 const MIN_WRITE_RATE_FACTOR: f64 = 4.0;
+/// Snapshots share the rate, so it is also at least this multiple of the writes to all groups that need one.
+const MIN_TOTAL_WRITE_RATE_FACTOR: f64 = 2.0;
 /// Lost redundancy must return within an hour. The rest is for replicas above the mean size, and for retries.
 const COPY_DEADLINE: Duration = Duration::from_mins(40);
 /// A backlog is uploaded at least at this multiple of the ingest, so that it shrinks even without compression. The
@@ -90,7 +92,7 @@ pub(super) struct BackgroundLoad {
     pub hot_budget_ratio: f64,
     /// The size of the snapshots of all local replicas.
     pub replica_bytes: u64,
-    /// The rate at which the sources of the current fetches must send to meet their deadlines.
+    /// The rate at which the sources of the current fetches must send.
     pub min_receive_rate: u64,
     /// Scans always get this rate. Only what they use beyond it is spare.
     pub min_scan_rate: u64,
@@ -114,6 +116,8 @@ pub(super) struct BackgroundPacer {
     ingest_rate: f64,
     /// The most bytes that have awaited a copy since none did.
     pending_copy_bytes: f64,
+    /// The rate at which copies outpace the writes to their groups.
+    converging_rate: f64,
     previous_load: BackgroundLoad,
 }
 
@@ -131,6 +135,7 @@ impl Default for BackgroundPacer {
             peak_used_rate: 0.0,
             ingest_rate: 0.0,
             pending_copy_bytes: 0.0,
+            converging_rate: 0.0,
             previous_load: BackgroundLoad::default(),
         }
     }
@@ -142,9 +147,10 @@ impl BackgroundPacer {
         self.rates
     }
 
-    /// Returns the rate at which the copies that this node knows of end within [`COPY_DEADLINE`].
-    pub fn get_deadline_rate(&self) -> u64 {
-        (self.pending_copy_bytes / COPY_DEADLINE.as_secs_f64()) as u64
+    /// Returns the rate at which the copies that this node knows of outpace their groups' writes, and end within
+    /// [`COPY_DEADLINE`].
+    pub fn get_min_send_rate(&self) -> u64 {
+        (self.pending_copy_bytes / COPY_DEADLINE.as_secs_f64()).max(self.converging_rate) as u64
     }
 
     pub fn update_rates(&mut self, window: CommitWindow, shards: &[ShardHealth], load: BackgroundLoad) {
@@ -235,12 +241,14 @@ impl BackgroundPacer {
         let pending_bytes = mean_replica_bytes * copy_count.max(degraded_count) as f64;
         self.pending_copy_bytes =
             if copy_count == 0 { 0.0 } else { self.pending_copy_bytes.max(pending_bytes) };
+        let write_rate = shards.iter().map(|shard| shard.lagging_write_rate).max().unwrap_or(0);
+        let total_write_rate: u64 = shards.iter().map(|shard| shard.snapshot_write_rate).sum();
+        self.converging_rate = (MIN_WRITE_RATE_FACTOR * write_rate as f64)
+            .max(MIN_TOTAL_WRITE_RATE_FACTOR * total_write_rate as f64);
         if shards.iter().any(|shard| shard.is_catch_up_urgent) {
             return max_rate;
         }
-        let write_rate = shards.iter().map(|shard| shard.lagging_write_rate).max().unwrap_or(0);
-        let deadline_rate = self.get_deadline_rate().max(load.min_receive_rate) as f64;
-        deadline_rate.max(MIN_WRITE_RATE_FACTOR * write_rate as f64).clamp(min_rate, max_rate)
+        (self.get_min_send_rate().max(load.min_receive_rate) as f64).clamp(min_rate, max_rate)
     }
 }
 
@@ -422,6 +430,19 @@ mod tests {
             ..Default::default()
         };
         assert_eq!(list_rates(shard, |_| CommitWindow::create(8.0, 2))[299], 28);
+    }
+
+    #[test]
+    fn exceed_writes_to_all_groups_that_need_snapshots_and_tell_the_receivers() {
+        let shard = ShardHealth {
+            lagging_write_rate: 1 << 20,
+            snapshot_write_rate: 10 << 20,
+            ..build_congested_shard()
+        };
+        assert_eq!(list_rates(shard.clone(), |_| CommitWindow::create(8.0, 2))[299], 20);
+        let mut pacer = BackgroundPacer::default();
+        pacer.update_rates(CommitWindow::create(8.0, 2), &[shard], BackgroundLoad::default());
+        assert_eq!(pacer.get_min_send_rate(), 20 << 20);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use tailwater_types::{LogIndex, NodeId, Payload, RaftBody, RaftMessage, Term};
 use crate::support::*;
 
 fn advance_membership(cluster: &mut Cluster, target: &[NodeId]) {
-    cluster.call_replica(A, |replica, _| replica.advance_membership(target));
+    cluster.call_replica(A, |replica, _| replica.advance_membership(target, None));
 }
 
 /// Returns a cluster whose leader A has just appended the joint membership of A, B, C and `target`.
@@ -101,11 +101,11 @@ fn elect_outgoing_voter_with_longest_log() {
     assert!(run_election(&mut cluster, D, &[B, C, D]));
     for _ in 0..2 {
         exchange_heartbeat(&mut cluster, D, &[B, C, D, E]);
-        cluster.call_replica(D, |replica, _| replica.advance_membership(&[B, C, E]));
+        cluster.call_replica(D, |replica, _| replica.advance_membership(&[B, C, E], None));
         cluster.deliver_matching(|envelope| !is_final_membership(envelope));
     }
     exchange_heartbeat(&mut cluster, D, &[B, C, D, E]);
-    cluster.call_replica(D, |replica, _| replica.advance_membership(&[B, C, E]));
+    cluster.call_replica(D, |replica, _| replica.advance_membership(&[B, C, E], None));
     cluster.deliver_matching(|envelope| !is_final_membership(envelope));
     assert_eq!(cluster.get_replica(D).get_log().get_membership().voters[..], [B, C, E]);
     assert!(cluster.get_replica(D).is_leader());

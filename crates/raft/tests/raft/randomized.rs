@@ -158,7 +158,7 @@ impl Simulation {
             }
             Step::ChangeTarget => self.change_target(),
             Step::AdvanceMembership => {
-                cluster.call_replica(id, |replica, _| replica.advance_membership(&self.target));
+                cluster.call_replica(id, |replica, _| replica.advance_membership(&self.target, None));
             }
             Step::Checkpoint => {
                 let index = cluster.history.get_commit_index().saturating_sub(random.random_range(0..4));

@@ -27,9 +27,11 @@ pub struct ShardHealth {
     pub catch_up_delay: Duration,
     /// Whether a group cannot commit until a replica has caught up.
     pub is_catch_up_urgent: bool,
-    /// The bytes a second that are written to the busiest led group with a live follower that lags.
+    /// The bytes a second that are written to the busiest group in which a live peer needs a copy from this shard.
     pub lagging_write_rate: u64,
-    /// The groups for which this shard fetches a snapshot, or leads a follower that needs one.
+    /// The bytes a second that are written to all groups in which a peer needs a snapshot from this shard.
+    pub snapshot_write_rate: u64,
+    /// Those groups, and the ones for which this shard fetches a snapshot.
     pub snapshot_group_count: usize,
     /// The led groups with a voter that is down. If it stays down, the planner replaces it in a few groups at a time.
     pub degraded_group_count: usize,
@@ -95,11 +97,11 @@ impl Shard {
         for group in self.iter_stream_groups().filter(|group| !group.is_removed()) {
             let membership = group.replica.get_log().get_membership();
             health.is_catch_up_urgent |= group.is_catch_up_urgent(context);
-            let write_rate =
-                group.leader.lagging_writes.map_or(0, |writes| writes.get_bytes_per_second(context.now));
+            let (write_rate, is_source) =
+                (group.get_lagging_write_rate(context.now), group.is_snapshot_source(context.now));
             health.lagging_write_rate = health.lagging_write_rate.max(write_rate);
-            health.snapshot_group_count +=
-                usize::from(group.snapshot_fetch.is_running() || group.leader.catch_up.is_some());
+            health.snapshot_write_rate += if is_source { write_rate } else { 0 };
+            health.snapshot_group_count += usize::from(group.snapshot_fetch.is_running() || is_source);
             let is_down = |&node: &NodeId| node != own_node && !context.health.is_up(node);
             health.degraded_group_count +=
                 usize::from(group.replica.is_leader() && membership.voters.iter().any(is_down));

@@ -52,5 +52,5 @@ fn report_writes_to_group_whose_follower_needs_a_snapshot() {
     let mut cluster = create_cluster_with_fetching_follower(&[1]);
     assert_eq!(cluster[1].shard.get_health().lagging_write_rate, 0);
     cluster.send_request(1, 1, build_append(16, 10_000));
-    assert!((1..=10_000).contains(&cluster[1].shard.get_health().lagging_write_rate));
+    assert!((10_000..10_500).contains(&cluster[1].shard.get_health().lagging_write_rate));
 }

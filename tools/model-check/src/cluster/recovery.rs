@@ -36,7 +36,7 @@ impl Cluster {
             }
             self.call_replica(id, |replica, _| {
                 replica.set_transfer_target(None);
-                replica.advance_membership(target);
+                replica.advance_membership(target, None);
                 replica.request_heartbeat();
             });
             self.deliver_all();
