@@ -372,6 +372,21 @@ fn catch_up_with_group_that_overwrites_its_log() {
 }
 
 #[test]
+fn rebuild_node_over_slow_link_under_load() {
+    assert_seeds_pass("slow-link-rebuild", 0..4);
+}
+
+#[test]
+fn repair_corrupt_replica_over_slow_link_under_load() {
+    assert_seeds_pass("slow-link-repair", 0..4);
+}
+
+#[test]
+fn promote_slow_learner_under_load() {
+    assert_seeds_pass("slow-learner", 0..1);
+}
+
+#[test]
 fn add_voters_to_a_sole_voter_under_load() {
     assert_seeds_reach("sole-voter-catch-up", 0..4, &["available during a lasting outage"]);
 }

@@ -110,7 +110,7 @@ impl Outbox for SimulatedSender {
         link.traffic.borrow_mut().message_count += 1;
         let previous_length = messages.len();
         codec::encode_into(&message, messages);
-        if let Some(rate) = self.cluster.settings.bulk_rate
+        if let Some(rate) = link.find_bulk_rate()
             && let Some(key) = find_ordering_key(&message)
             && (messages.len() - previous_length > rate.max_ordinary_message_bytes
                 || link.has_bulk_frame(key))
@@ -126,7 +126,7 @@ impl Outbox for SimulatedSender {
 
 impl PeerSender for SimulatedSender {
     fn get_queued_bytes(&self, node: NodeId) -> usize {
-        let Some((link, _)) = self.links.get(&node).filter(|_| self.cluster.settings.bulk_rate.is_some())
+        let Some((link, _)) = self.links.get(&node).filter(|(link, _)| link.find_bulk_rate().is_some())
         else {
             return 0;
         };
@@ -144,6 +144,10 @@ impl PeerSender for SimulatedSender {
 }
 
 impl Link {
+    fn find_bulk_rate(&self) -> Option<BulkRate> {
+        self.cluster.network.find_inbound_rate(self.path.1).or(self.cluster.settings.bulk_rate)
+    }
+
     fn has_bulk_frame(&self, key: OrderingKey) -> bool {
         self.frames.borrow().iter().any(|frame| frame.bulk.as_ref().is_some_and(|bulk| bulk.key == key))
     }
@@ -157,7 +161,9 @@ impl Link {
             let last_transfer = frames.iter().rev().find_map(|frame| frame.bulk.as_ref());
             let start_time = last_transfer.map_or(now, |last| last.end_time.max(now));
             let duration = Duration::from_secs_f64(messages.len() as f64 / rate.bytes_per_second as f64);
-            BulkTransfer { key, start_time, end_time: start_time + duration.min(MAX_TRANSFER_DURATION) }
+            let end_time = (self.cluster.network.queue_inbound_transfer(self.path.1, duration))
+                .map_or(start_time + duration.min(MAX_TRANSFER_DURATION), |time| time.max(start_time));
+            BulkTransfer { key, start_time, end_time }
         });
         let arrival_time =
             bulk.as_ref().map_or(now, |bulk| bulk.end_time) + self.cluster.network.draw_delay(self.path);

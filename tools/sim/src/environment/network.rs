@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tailwater_types::{NodeId, RunId, WorkerIndex};
+use tokio::time::Instant;
 
 use super::link::{Link, Traffic};
 use crate::cluster::Cluster;
 use crate::random::draw_range;
+use crate::settings::BulkRate;
 use crate::signal::FaultGuard;
 
 /// A source and a destination.
@@ -22,9 +24,17 @@ struct PathState {
     extra_delay: Duration,
 }
 
+/// The inbound link of a node, which all its connections share.
+struct Bottleneck {
+    rate: BulkRate,
+    /// When its last transfer ends.
+    idle_at: Instant,
+}
+
 pub(crate) struct Network {
     max_delay: Duration,
     paths: RefCell<FxHashMap<Path, PathState>>,
+    bottlenecks: RefCell<FxHashMap<NodeId, Bottleneck>>,
     pub(super) links: RefCell<Vec<Weak<Link>>>,
     /// For each receiving run, sending node and sending worker, the run whose connection is being read.
     pub(super) readers: RefCell<FxHashMap<(RunId, NodeId, WorkerIndex), RunId>>,
@@ -32,7 +42,20 @@ pub(crate) struct Network {
 
 impl Network {
     pub fn new(max_delay: Duration) -> Self {
-        Self { max_delay, paths: RefCell::default(), links: RefCell::default(), readers: RefCell::default() }
+        let (paths, bottlenecks, links, readers) = Default::default();
+        Self { max_delay, paths, bottlenecks, links, readers }
+    }
+
+    pub(super) fn find_inbound_rate(&self, node: NodeId) -> Option<BulkRate> {
+        self.bottlenecks.borrow().get(&node).map(|bottleneck| bottleneck.rate)
+    }
+
+    /// Queues a transfer of `duration` at the inbound link of `node`, if that is limited, and returns when it ends.
+    pub(super) fn queue_inbound_transfer(&self, node: NodeId, duration: Duration) -> Option<Instant> {
+        self.bottlenecks.borrow_mut().get_mut(&node).map(|bottleneck| {
+            bottleneck.idle_at = bottleneck.idle_at.max(Instant::now()) + duration;
+            bottleneck.idle_at
+        })
     }
 
     fn get_path_state(&self, path: Path) -> PathState {
@@ -100,6 +123,14 @@ impl Cluster {
     /// Blocks all paths from and to `node`.
     pub fn isolate_node(self: &Rc<Self>, node: NodeId) -> FaultGuard {
         self.block_paths(self.list_paths(|source, destination| source == node || destination == node))
+    }
+
+    /// Limits the large messages that `node` receives from all others together.
+    pub fn limit_inbound_rate(self: &Rc<Self>, node: NodeId, rate: BulkRate) -> FaultGuard {
+        tracing::info!(%node, ?rate, "limiting the inbound link");
+        self.network.bottlenecks.borrow_mut().insert(node, Bottleneck { rate, idle_at: Instant::now() });
+        let cluster = self.clone();
+        FaultGuard::new(move || _ = cluster.network.bottlenecks.borrow_mut().remove(&node))
     }
 
     pub fn delay_paths(self: &Rc<Self>, paths: Vec<Path>, delay: Duration) -> FaultGuard {

@@ -99,7 +99,7 @@ pub(super) async fn offer_stale_quorum(
 }
 
 /// Inverts one bit in a file of one of `directories`, or truncates the file.
-fn corrupt_file(drive: &Drive, directories: &[&str], may_truncate: bool) {
+pub(crate) fn corrupt_file(drive: &Drive, directories: &[&str], may_truncate: bool) {
     let list_paths = |directory: &&str| {
         let names = drive.files.list_files(directory).unwrap_or_default().into_iter();
         names.map(|name| format!("{directory}/{name}").trim_start_matches('/').to_owned()).collect::<Vec<_>>()

@@ -21,6 +21,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
 pub(crate) use self::bucket_mistakes::{recover_cluster, resolve_conflicts};
+pub(crate) use self::data_loss::corrupt_file;
 pub(crate) use self::disk::hang_disk;
 pub(crate) use self::duplicate::move_and_return;
 pub(crate) use self::membership::{change_membership_randomly, find_member_state, request_change};

@@ -35,7 +35,7 @@ fn build_settings(group_count: u32) -> Settings {
     settings
 }
 
-fn start_appenders(cluster: &Rc<Cluster>) {
+pub(super) fn start_appenders(cluster: &Rc<Cluster>) {
     (0..cluster.settings.stream_count).for_each(|_| drop(cluster.add_stream(Expiry::Retention, false)));
     (0..CLIENT_COUNT).for_each(|_| cluster.spawn_client(run_appender(Client::new(cluster))));
 }

@@ -3,6 +3,7 @@
 mod archive;
 mod catch_up;
 mod cluster_settings;
+mod convergence;
 mod divergence;
 mod duplicate;
 mod fan_out;
@@ -76,6 +77,9 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "catch-up", run: || catch_up::run_catch_up(48).boxed_local() },
     Scenario { name: "hot-group-catch-up", run: || catch_up::run_catch_up(1).boxed_local() },
     Scenario { name: "sole-voter-catch-up", run: || catch_up::run_sole_voter_catch_up().boxed_local() },
+    Scenario { name: "slow-link-rebuild", run: || convergence::run_rebuild().boxed_local() },
+    Scenario { name: "slow-link-repair", run: || convergence::run_repair().boxed_local() },
+    Scenario { name: "slow-learner", run: || convergence::run_slow_learner().boxed_local() },
     Scenario { name: "duplicate-process", run: || duplicate::run_duplicate_process().boxed_local() },
     Scenario { name: "reelected-coordinator", run: || reelection::run_reelected_coordinator().boxed_local() },
     Scenario { name: "file-copies", run: || file_copies::run_file_copies().boxed_local() },
