@@ -18,9 +18,11 @@ use crate::local_directory::LocalDirectory;
 use crate::paced_put::PacingConnector;
 
 /// Callers set shorter deadlines for each request. This one also covers credential requests.
-pub(crate) const CLIENT_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// Below the timeout of a read's first GET, so that its retry finds no connection that a NAT has forgotten since.
-pub(crate) const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The default of `object_store` is private, so the client of paced uploads could not send it.
+const USER_AGENT: &str = concat!("tailwater/", env!("CARGO_PKG_VERSION"));
 
 /// The `object_store.*` settings.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -224,8 +226,10 @@ fn build_client_options(
     variable_prefix: &str,
     connector: &PacingConnector,
 ) -> Result<ClientOptions, BackendError> {
-    let mut options =
-        ClientOptions::new().with_timeout(CLIENT_TIMEOUT).with_pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
+    let mut options = ClientOptions::new()
+        .with_timeout(CLIENT_TIMEOUT)
+        .with_pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+        .with_config(ClientConfigKey::UserAgent, USER_AGENT);
     options = connector.resolver.iter().cloned().fold(options, ClientOptions::with_dns_resolver);
     for (name, value) in std::env::vars_os().filter(|_| config.use_ambient_credentials) {
         if let Some(name) = name.to_str().and_then(|name| name.strip_prefix(variable_prefix))

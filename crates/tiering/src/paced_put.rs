@@ -17,9 +17,10 @@ use object_store::client::{
     ReqwestConnector,
 };
 use object_store::{ClientConfigKey, ClientOptions};
+use reqwest::ClientBuilder;
+use tailwater_text::parse_duration;
 use tokio::time::{Instant, sleep_until};
 
-use crate::backend::{CLIENT_TIMEOUT, IDLE_CONNECTION_TIMEOUT};
 use crate::pacing::TIMER_TOLERANCE;
 use crate::response_check::check_responses;
 
@@ -27,8 +28,8 @@ const CHUNK_BYTES: usize = 16 << 10;
 /// A body is sent faster if it would take longer. Its PUT must not time out, and it holds memory that others need.
 const MAX_BODY_DURATION: Duration = Duration::from_secs(8);
 const _: () = assert!(MAX_BODY_DURATION.as_secs() < crate::bucket::BASE_TIMEOUT.as_secs());
-/// The default of `object_store`.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The values that `object_store` parses as false, in any case.
+const FALSE_VALUES: [&str; 5] = ["0", "false", "off", "no", "n"];
 
 /// The extension of a PUT whose body is `bytes`. A store without a [`PacingConnector`] ignores it.
 #[derive(Clone)]
@@ -63,7 +64,11 @@ pub(crate) struct PacingConnector {
 impl HttpConnector for PacingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let standard_client = check_responses(ReqwestConnector::default().connect(options)?);
-        let is_set = |key| options.get_config_value(&key).is_some_and(|value| value != "false");
+        let is_set = |key| {
+            options
+                .get_config_value(&key)
+                .is_some_and(|value| !FALSE_VALUES.contains(&&*value.to_ascii_lowercase()))
+        };
         // The second client would not reach the store.
         if [ClientConfigKey::ProxyUrl, ClientConfigKey::AllowInvalidCertificates, ClientConfigKey::Http2Only]
             .into_iter()
@@ -71,11 +76,21 @@ impl HttpConnector for PacingConnector {
         {
             return Ok(standard_client);
         }
-        let mut builder = reqwest::Client::builder()
-            .http1_only()
-            .timeout(CLIENT_TIMEOUT)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
+        let mut builder = reqwest::Client::builder().http1_only();
+        if let Some(user_agent) = options.get_config_value(&ClientConfigKey::UserAgent) {
+            builder = builder.user_agent(user_agent);
+        }
+        // The read timeout is left out, because it would include the paced body.
+        for (key, set_timeout) in [
+            (ClientConfigKey::Timeout, ClientBuilder::timeout as fn(_, _) -> _),
+            (ClientConfigKey::ConnectTimeout, ClientBuilder::connect_timeout),
+            (ClientConfigKey::PoolIdleTimeout, ClientBuilder::pool_idle_timeout::<Duration>),
+        ] {
+            if let Some(timeout) = options.get_config_value(&key).and_then(|text| parse_duration(&text).ok())
+            {
+                builder = set_timeout(builder, timeout);
+            }
+        }
         if is_set(ClientConfigKey::NoSystemCertificates) {
             builder = builder.tls_certs_only([]);
         }
@@ -129,9 +144,20 @@ mod tests {
     use futures::StreamExt;
     use object_store::{ObjectStoreExt, PutMode, PutOptions};
     use tailwater_object_server::ObjectServer;
+    use tokio::io::{AsyncBufReadExt, BufReader};
 
     use super::*;
     use crate::{AdjustableRate, ObjectStoreConfig, build_object_store};
+
+    fn build_config(listener: &tokio::net::TcpListener) -> ObjectStoreConfig {
+        ObjectStoreConfig {
+            url: "s3://bucket/prefix".into(),
+            endpoint: Some(format!("http://{}", listener.local_addr().unwrap())),
+            access_key_id: Some("test".into()),
+            secret_access_key: Some("test".into()),
+            ..Default::default()
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn follow_the_current_rate_but_finish_in_time() {
@@ -149,16 +175,31 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn send_one_user_agent_from_both_clients() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let store = build_object_store(&build_config(&listener)).unwrap();
+        let (path, mut user_agents) = ("object".into(), Vec::new());
+        for is_paced in [false, true] {
+            let mut options = PutOptions::default();
+            if is_paced {
+                options.extensions.insert(AdjustableRate::default().pace_body(Bytes::new()));
+            }
+            let read_head = async {
+                let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+                while let Some(line) = lines.next_line().await.unwrap().filter(|line| !line.is_empty()) {
+                    user_agents.extend(line.strip_prefix("user-agent: ").map(String::from));
+                }
+            };
+            futures::join!(store.put_opts(&path, Bytes::new().into(), options), read_head).0.unwrap_err();
+        }
+        assert!(matches!(&user_agents[..], [standard, paced] if standard == paced), "{user_agents:?}");
+    }
+
+    #[tokio::test]
     async fn create_an_object_once_with_a_paced_body() {
         let directory = tempfile::tempdir().unwrap();
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let config = ObjectStoreConfig {
-            url: "s3://bucket/prefix".into(),
-            endpoint: Some(format!("http://{}", listener.local_addr().unwrap())),
-            access_key_id: Some("test".into()),
-            secret_access_key: Some("test".into()),
-            ..Default::default()
-        };
+        let config = build_config(&listener);
         tokio::spawn(ObjectServer::open(directory.path()).unwrap().serve_listener(listener));
         let (store, path, rate) =
             (build_object_store(&config).unwrap(), "object".into(), AdjustableRate::default());
