@@ -33,6 +33,9 @@ It does not see a timeout, which is the caller's: a dropped request looks like a
 Each method has its own interval, so that cold reads cannot delay uploads. A request that would wait for over a second fails at once.
 In the unit test, a store that accepts 60 of 350 requests a second gets over 55 a second, and refuses fewer than 2. No real provider was tested.
 
+[One unreadable object](bugs/one-unreadable-object-throttles-all-reads.md) then slowed down all reads of its node. So up to eight refused objects have intervals of their own, and only
+their first refusal counts for the method. Without that limit, a real rate limit would cost a refusal a second for each object in use.
+
 ## Rules in detail
 
 The [manual](../docs/deployment.md#the-bucket) leaves out these details.
@@ -42,4 +45,7 @@ and bulk DELETE, and names the first that fails. For a store without bulk deleti
 `AWS_DISABLE_BULK_DELETE=true`. Do not move objects to an archive class that needs a restore before a GET.
 
 `cluster status` shows a node's last error from the store for five minutes, and the node logs one every 10 s at most. After `SlowDown`, `ServerBusy`
-or a 429, a node spaces out its requests of that method until the store refuses only about one a second.
+or a 429, a node spaces out its requests of that method until the store refuses only about one a second. Repeated refusals of up to eight objects slow down only
+the requests for those. MinIO's `SlowDownRead` and `SlowDownWrite` report a lost quorum, and slow down nothing.
+
+Every request has the `User-Agent` `tailwater/VERSION`. With ambient credentials, `AWS_USER_AGENT` replaces it.

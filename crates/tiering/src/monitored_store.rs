@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::bucket::{describe_error, find_http_response};
-use crate::throttle::Throttle;
+use crate::throttle::Throttles;
 
 /// How long [`MonitoredStore::describe_last_error`] reports an error.
 const ERROR_RETENTION: Duration = Duration::from_mins(5);
@@ -44,7 +44,7 @@ struct State {
 pub struct MonitoredStore {
     store: Arc<dyn ObjectStore>,
     /// Indexed by [`RequestKind`].
-    throttles: Arc<[Throttle; 5]>,
+    throttles: Arc<[Throttles; 5]>,
     state: Arc<Mutex<State>>,
 }
 
@@ -62,15 +62,15 @@ impl MonitoredStore {
     }
 
     /// Waits until a request may be sent, and returns that time.
-    async fn wait_for_turn(&self, kind: RequestKind) -> Result<Instant> {
-        self.throttles[kind as usize].wait_for_turn().await.ok_or_else(|| {
+    async fn wait_for_turn(&self, kind: RequestKind, path: Option<&Path>) -> Result<Instant> {
+        self.throttles[kind as usize].wait_for_turn(path).await.ok_or_else(|| {
             let source =
                 format!("the store has asked to slow down, and too many {kind:?} requests are waiting");
             Error::Generic { store: "throttle", source: source.into() }
         })
     }
 
-    fn record_error(&self, kind: RequestKind, send_time: Instant, error: &Error) {
+    fn record_error(&self, kind: RequestKind, path: Option<&Path>, send_time: Instant, error: &Error) {
         // These answer a question of the caller. A PUT is not found only if the bucket is missing.
         match (error, kind) {
             (Error::NotFound { .. }, RequestKind::Get | RequestKind::Head | RequestKind::Delete)
@@ -79,10 +79,10 @@ impl MonitoredStore {
         }
         let (state, now) = (&mut *self.state.lock(), Instant::now());
         // The answer to a HEAD has no body that could tell throttling from an outage.
-        let is_any_kind_throttled = || self.throttles.iter().any(Throttle::is_active);
+        let is_any_kind_throttled = || self.throttles.iter().any(Throttles::is_active);
         let is_unexplained = matches!((kind, find_http_response(error)), (RequestKind::Head, Some((503, _))));
         if is_throttling(error) || (is_unexplained && is_any_kind_throttled()) {
-            self.throttles[kind as usize].record_throttling(send_time);
+            self.throttles[kind as usize].record_throttling(path, send_time);
         }
         let text: String = (describe_error(error).chars().take(MAX_ERROR_CHARACTER_COUNT))
             .map(|character| if character.is_control() { ' ' } else { character })
@@ -97,10 +97,11 @@ impl MonitoredStore {
     async fn send_request<T>(
         &self,
         kind: RequestKind,
+        path: Option<&Path>,
         request: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let send_time = self.wait_for_turn(kind).await?;
-        request.await.inspect_err(|error| self.record_error(kind, send_time, error))
+        let send_time = self.wait_for_turn(kind, path).await?;
+        request.await.inspect_err(|error| self.record_error(kind, path, send_time, error))
     }
 
     fn send_paged_request<T: Send + 'static>(
@@ -110,18 +111,23 @@ impl MonitoredStore {
     ) -> BoxStream<'static, Result<T>> {
         let store = self.clone();
         let start_request = async move {
-            let send_time = store.wait_for_turn(kind).await?;
-            Ok(results.inspect_err(move |error| store.record_error(kind, send_time, error)))
+            let send_time = store.wait_for_turn(kind, None).await?;
+            Ok(results.inspect_err(move |error| store.record_error(kind, None, send_time, error)))
         };
         start_request.try_flatten_stream().boxed()
     }
 }
 
-/// S3 answers 503 `SlowDown`, Azure 503 `ServerBusy`, and GCS 429.
 fn is_throttling(error: &Error) -> bool {
-    find_http_response(error).is_some_and(|(status, body)| {
-        status == 429 || (status == 503 && (body.contains("SlowDown") || body.contains("ServerBusy")))
-    })
+    find_http_response(error).is_some_and(|(status, body)| is_throttling_response(status, body))
+}
+
+/// S3 answers 503 `SlowDown`, Azure 503 `ServerBusy`, and GCS 429. MinIO's `SlowDownRead` and `SlowDownWrite` mean that
+/// an object's drives lack a quorum, which a lower rate does not change.
+fn is_throttling_response(status: u16, body: &str) -> bool {
+    let lacks_quorum = body.contains("SlowDownRead") || body.contains("SlowDownWrite");
+    status == 429
+        || (status == 503 && !lacks_quorum && (body.contains("SlowDown") || body.contains("ServerBusy")))
 }
 
 impl fmt::Display for MonitoredStore {
@@ -134,11 +140,11 @@ impl fmt::Display for MonitoredStore {
 impl ObjectStore for MonitoredStore {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let kind = if options.head { RequestKind::Head } else { RequestKind::Get };
-        self.send_request(kind, self.store.get_opts(path, options)).await
+        self.send_request(kind, Some(path), self.store.get_opts(path, options)).await
     }
 
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        self.send_request(RequestKind::Put, self.store.put_opts(path, payload, options)).await
+        self.send_request(RequestKind::Put, Some(path), self.store.put_opts(path, payload, options)).await
     }
 
     async fn put_multipart_opts(
@@ -146,11 +152,11 @@ impl ObjectStore for MonitoredStore {
         path: &Path,
         options: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        self.send_request(RequestKind::Put, self.store.put_multipart_opts(path, options)).await
+        self.send_request(RequestKind::Put, Some(path), self.store.put_multipart_opts(path, options)).await
     }
 
     async fn copy_opts(&self, source: &Path, target: &Path, options: CopyOptions) -> Result<()> {
-        self.send_request(RequestKind::Put, self.store.copy_opts(source, target, options)).await
+        self.send_request(RequestKind::Put, Some(target), self.store.copy_opts(source, target, options)).await
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
@@ -170,7 +176,7 @@ impl ObjectStore for MonitoredStore {
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.send_request(RequestKind::List, self.store.list_with_delimiter(prefix)).await
+        self.send_request(RequestKind::List, None, self.store.list_with_delimiter(prefix)).await
     }
 }
 
@@ -181,6 +187,16 @@ mod tests {
 
     use super::*;
     use crate::{ObjectStoreConfig, build_object_store, verify_store_features};
+
+    #[test]
+    fn distinguish_throttling_from_a_lost_quorum() {
+        for (code, is_expected) in [("SlowDown", true), ("SlowDownRead", false), ("SlowDownWrite", false)] {
+            assert_eq!(
+                is_throttling_response(503, &format!("<Error><Code>{code}</Code></Error>")),
+                is_expected
+            );
+        }
+    }
 
     /// The library's own message is the same for a refused connection and a timeout.
     #[tokio::test]

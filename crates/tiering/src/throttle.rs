@@ -1,8 +1,10 @@
 //! Spaces requests out after the store has asked to slow down. See `journal/store-errors.md`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -18,6 +20,8 @@ const HALF_LIFE: Duration = Duration::from_secs(1);
 /// A request that would wait longer fails at once.
 const MAX_WAIT: Duration = Duration::from_secs(1);
 const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
+/// Refusals of more objects at a time show a limit of the store.
+const MAX_THROTTLED_OBJECT_COUNT: usize = 8;
 
 #[derive(Debug, Default)]
 struct Schedule {
@@ -58,19 +62,19 @@ impl Schedule {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Throttle {
+struct Throttle {
     schedule: Mutex<Schedule>,
     /// Each waiting request holds a clone, and the first holds the lock. So all follow the latest interval.
     queue: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Throttle {
-    pub fn is_active(&self) -> bool {
+    fn is_active(&self) -> bool {
         self.schedule.lock().get_interval(Instant::now()).is_some()
     }
 
     /// Waits until a request may be sent, and returns that time. Returns `None` at once if the queue is too long.
-    pub async fn wait_for_turn(&self) -> Option<Instant> {
+    async fn wait_for_turn(&self) -> Option<Instant> {
         if self.is_active() {
             if !self.schedule.lock().can_queue(Arc::strong_count(&self.queue) as u32 - 1, Instant::now()) {
                 return None;
@@ -84,8 +88,44 @@ impl Throttle {
         Some(Instant::now())
     }
 
-    pub fn record_throttling(&self, send_time: Instant) {
+    fn record_throttling(&self, send_time: Instant) {
         self.schedule.lock().record_throttling(send_time, Instant::now());
+    }
+}
+
+/// The throttles of one kind of request. Only an object's first refusal slows down all requests, and further ones only
+/// those for that object. So the retries of one that is always refused delay no other.
+#[derive(Debug, Default)]
+pub(crate) struct Throttles {
+    shared: Throttle,
+    by_object: Mutex<BTreeMap<Path, Arc<Throttle>>>,
+}
+
+impl Throttles {
+    pub fn is_active(&self) -> bool {
+        self.shared.is_active()
+    }
+
+    /// Like [`Throttle::wait_for_turn`]. `path` is absent for a request about several objects.
+    pub async fn wait_for_turn(&self, path: Option<&Path>) -> Option<Instant> {
+        let object_throttle = path.and_then(|path| self.by_object.lock().get(path).cloned());
+        if let Some(throttle) = object_throttle {
+            throttle.wait_for_turn().await?;
+        }
+        self.shared.wait_for_turn().await
+    }
+
+    pub fn record_throttling(&self, path: Option<&Path>, send_time: Instant) {
+        let mut by_object = self.by_object.lock();
+        by_object.retain(|_, throttle| throttle.is_active());
+        if path.is_none_or(|path| !by_object.contains_key(path)) {
+            self.shared.record_throttling(send_time);
+        }
+        if let Some(path) =
+            path.filter(|path| by_object.len() < MAX_THROTTLED_OBJECT_COUNT || by_object.contains_key(path))
+        {
+            by_object.entry(path.clone()).or_default().record_throttling(send_time);
+        }
     }
 }
 
@@ -98,20 +138,44 @@ mod tests {
 
     use super::*;
 
+    #[tokio::test(start_paused = true)]
+    async fn delay_no_other_object_for_one_that_is_always_refused() {
+        let (throttles, start_time, refusal_count) = (Throttles::default(), Instant::now(), Cell::new(0));
+        let send_request = async |index: u64| {
+            let due_time = start_time + Duration::from_millis(5 * index);
+            sleep_until(due_time).await;
+            let is_unreadable = !index.is_multiple_of(4);
+            let path = Path::from(if is_unreadable { "unreadable".into() } else { index.to_string() });
+            let send_time = throttles.wait_for_turn(Some(&path)).await;
+            if !is_unreadable {
+                assert!(
+                    send_time.is_some_and(|time| time < due_time + Duration::from_millis(100)),
+                    "request {index}"
+                );
+            } else if let Some(send_time) = send_time {
+                throttles.record_throttling(Some(&path), send_time);
+                refusal_count.update(|count| count + 1);
+            }
+        };
+        (0..6000).map(&send_request).collect::<FuturesUnordered<_>>().count().await;
+        assert!(refusal_count.get() < 120, "{refusal_count:?} refusals in 30 s");
+    }
+
     /// Offers 350 requests a second to a store that accepts 60, until its limit ends after a minute.
     #[tokio::test(start_paused = true)]
     async fn settle_near_the_limit_of_the_store_and_recover() {
-        let (throttle, start_time) = (Throttle::default(), Instant::now());
+        let (throttle, start_time) = (Throttles::default(), Instant::now());
         // The accepted and the refused requests of each ten seconds.
         let (counts, bucket_empty_time) = (RefCell::new([[0; 2]; 9]), Cell::new(start_time));
         let send_request = async |index| {
             sleep_until(start_time + Duration::from_secs(index) / 350).await;
-            let Some(now) = throttle.wait_for_turn().await else { return };
+            let path = Path::from(index.to_string());
+            let Some(now) = throttle.wait_for_turn(Some(&path)).await else { return };
             let period_index = (now - start_time).as_secs() as usize / 10;
             let is_refused = period_index < 6 && bucket_empty_time.get() > now + Duration::from_secs(1);
             counts.borrow_mut()[period_index][usize::from(is_refused)] += 1;
             if is_refused {
-                throttle.record_throttling(now);
+                throttle.record_throttling(Some(&path), now);
             } else {
                 bucket_empty_time.set(bucket_empty_time.get().max(now) + Duration::from_secs(1) / 60);
             }
