@@ -70,6 +70,9 @@ impl DiskMonitor {
             StoredReadError::Corrupt | StoredReadError::CorruptFragment => StoredReadFailure::Corrupt,
             StoredReadError::Overloaded => StoredReadFailure::Overloaded,
             StoredReadError::ColdReadsOverloaded => StoredReadFailure::ColdReadsOverloaded,
+            StoredReadError::Missing { key, replacement_count } => {
+                StoredReadFailure::Missing { key, replacement_count }
+            }
             StoredReadError::Unavailable => StoredReadFailure::Unavailable,
         };
         if is_corrupt {

@@ -328,10 +328,11 @@ impl Shard {
             return;
         };
         let group = self.groups.mark_ready(group).expect("groups are never dropped");
-        let result = result.and_then(|mut lookup| {
-            context.machines.omit_deleted_record(group.id, &name, &mut lookup);
-            context.archive_lookups.share_lookup(lookup)
-        });
+        let result =
+            result.map_err(|failure| context.resolve_failure(group.id, failure)).and_then(|mut lookup| {
+                context.machines.omit_deleted_record(group.id, &name, &mut lookup);
+                context.archive_lookups.share_lookup(lookup)
+            });
         if result.is_err() && group.get_led_term().is_some() {
             group.record_delayed_requests(&[name], false, context);
         }

@@ -1,7 +1,7 @@
 //! Blocking work that a shard asks its owner to do.
 
 use tailwater_streams::{ReceiptQuery, RowLoad, StoredRead};
-use tailwater_types::{GroupId, LogIndex, NodeId, RequestContext, StreamId};
+use tailwater_types::{GroupId, LogIndex, NodeId, ObjectKey, RequestContext, StreamId};
 
 use crate::StoredJobId;
 use crate::output::Requester;
@@ -96,6 +96,13 @@ pub enum StoredReadFailure {
     ColdReadsOverloaded,
     /// The storage cannot be read now.
     Unavailable,
+    /// The bucket lacks an object of the last checkpoint, which the applied state may have replaced.
+    Missing {
+        /// The object.
+        key: ObjectKey,
+        /// The checkpoint's [`tailwater_streams::GroupHeader::count_replacements`].
+        replacement_count: u64,
+    },
     /// The stored bytes failed verification.
     Corrupt,
 }

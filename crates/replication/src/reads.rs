@@ -304,6 +304,7 @@ impl Shard {
         let ReadTicket { group, stream_id, mut read, page_bytes, suffix_bytes, cancellation } = ticket;
         let result = if cancellation.is_cancelled() { Err(StoredReadFailure::Overloaded) } else { result };
         let context = &mut self.context;
+        let result = result.map_err(|failure| context.resolve_failure(group, failure));
         context.stored_requests.suffix_bytes -= suffix_bytes;
         context.stored_requests.end_request(read.requester);
         context.page_windows.end_stored_read(read.requester.node, page_bytes);

@@ -16,7 +16,7 @@ use tailwater_types::{GroupId, Reply, StreamName, Unavailability};
 use crate::archive_lookups::LookupId;
 use crate::group::Context;
 use crate::output::Requester;
-use crate::{Shard, ShardConfig};
+use crate::{Shard, ShardConfig, StoredReadFailure};
 
 /// Well below a router's shortest timeout of an attempt.
 const EXTENSION_INTERVAL: Duration = Duration::from_millis(750);
@@ -180,6 +180,22 @@ impl StoredRequests {
 }
 
 impl Context {
+    /// Turns [`StoredReadFailure::Missing`] into what it means for the applied state of `group`. A replica that has just
+    /// caught up can have a checkpoint whose objects were replaced and deleted long ago.
+    pub(crate) fn resolve_failure(
+        &mut self,
+        group: GroupId,
+        failure: StoredReadFailure,
+    ) -> StoredReadFailure {
+        let StoredReadFailure::Missing { key, replacement_count } = failure else { return failure };
+        if replacement_count < self.machines.get_header(group).count_replacements() {
+            self.request_checkpoint();
+            return StoredReadFailure::Replan;
+        }
+        tracing::warn!(%group, ?key, "object is in the manifest but not in the object store");
+        StoredReadFailure::Unavailable
+    }
+
     pub(crate) fn is_pool_full(&self, pool: Pool, is_cold: bool) -> bool {
         self.stored_requests.used_sizes[usize::from(is_cold)][pool as usize]
             >= pool.get_capacity(&self.config)

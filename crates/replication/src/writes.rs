@@ -171,13 +171,15 @@ impl Group {
         context: &mut Context,
     ) -> Reply {
         let retry_reply = Reply::NotLeader { leader: None, term: Term::ZERO, voters: Default::default() };
-        match failure {
+        match context.resolve_failure(self.id, failure) {
             _ if self.can_redirect_request(context) => retry_reply,
             StoredReadFailure::Corrupt => Reply::Refused(self.classify_corruption(context.now)),
             StoredReadFailure::Overloaded | StoredReadFailure::ColdReadsOverloaded => {
                 Reply::Refused(Unavailability::GroupOverloaded)
             }
-            StoredReadFailure::Unavailable => Reply::Refused(Unavailability::StorageUnavailable),
+            StoredReadFailure::Unavailable | StoredReadFailure::Missing { .. } => {
+                Reply::Refused(Unavailability::StorageUnavailable)
+            }
             StoredReadFailure::Replan => {
                 context.request_checkpoint();
                 retry_reply

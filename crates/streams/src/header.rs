@@ -244,6 +244,11 @@ impl GroupHeader {
         is_accepted
     }
 
+    /// Returns a number that grows whenever objects or archive tables are replaced, and so may be deleted.
+    pub fn count_replacements(&self) -> u64 {
+        self.manifest_version + self.get_archive_version().run_id
+    }
+
     /// Returns the fields that drive sealing and uploads.
     pub fn get_tiering_status(&self) -> TieringStatus {
         TieringStatus {

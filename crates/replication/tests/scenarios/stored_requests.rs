@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use tailwater_replication::{Job, ReadTicket, StoredReadFailure};
+use tailwater_streams::{Command, Replacement};
 use tailwater_types::{Reply, Unavailability};
 
-use crate::cluster::{NODES, TestCluster, build_append, build_read};
+use crate::cluster::{GROUP, NODES, TestCluster, build_append, build_read};
 
 fn create_stored_stream(read_budget_bytes: usize) -> TestCluster {
     let mut cluster = TestCluster::create_with(&NODES, |config| config.read_budget_bytes = read_budget_bytes);
@@ -55,6 +56,26 @@ fn admit_waiting_read_although_another_reader_repeats_its_reads_at_once() {
     }
     let expected_reply = Reply::Refused(Unavailability::StorageUnavailable);
     assert_eq!(cluster.find_reply(waiting_id), Some(&expected_reply), "the waiting read has started no job");
+}
+
+#[test]
+fn plan_again_for_a_missing_object_only_while_the_checkpoint_lacks_a_replacement() {
+    let mut cluster = create_stored_stream(1 << 20);
+    let replacement =
+        Replacement { manifest_version: 0, inputs: Vec::new(), output: None, erasure: Default::default() };
+    let term = cluster[1].get_status().term;
+    cluster[1].shard.propose_command(GROUP, term, Command::ReplaceObjects(Box::new(replacement)), 1);
+    cluster.advance_time(Duration::from_millis(100));
+    let request_id = cluster.send_request(2, 1, build_read("stream", false));
+    for (replacement_count, expected_reply) in
+        [(0, None), (1, Some(&Reply::Refused(Unavailability::StorageUnavailable)))]
+    {
+        let ticket = take_read_job(&mut cluster);
+        let failure = StoredReadFailure::Missing { key: Default::default(), replacement_count };
+        cluster[1].shard.complete_stored_read(ticket, Err(failure));
+        cluster.advance_time(Duration::from_millis(100));
+        assert_eq!(cluster.find_reply(request_id), expected_reply);
+    }
 }
 
 #[test]

@@ -204,12 +204,13 @@ impl StoredReader {
             return Ok(bytes);
         }
         let (view, table) = (self.context.replicas.open_view(group), chunk.table);
+        let replacement_count = view.get_header().map_or(0, |header| header.count_replacements());
         let is_table_live = move || Ok(list_live_tables(&view, view.get_header())?.contains(&table));
         if !self.run_archive_task(group, is_table_live).await? {
             return Err(StoredReadError::Replan);
         }
         self.context.missing_objects.add_candidate(group, table.describe_object());
-        Err(StoredReadError::Unavailable)
+        Err(StoredReadError::Missing { key: table.key, replacement_count })
     }
 
     async fn run_archive_task<T: Send + 'static>(

@@ -344,15 +344,17 @@ impl ColdReader {
     /// Planning again helps only if the manifest no longer has the object.
     async fn classify_missing_object(&self, group: GroupId, descriptor: ObjectDescriptor) -> StoredReadError {
         let context = self.context.clone();
-        let task = move || LocalReader::open(&context, group).find_object(descriptor.first_segment);
-        match self.context.executor.run(Priority::Foreground, task).await {
-            Ok(current) if current == Some(descriptor) => {
-                tracing::warn!(%group, ?descriptor, "object is in the manifest but not in the object store");
-                self.context.missing_objects.add_candidate(group, descriptor);
-                StoredReadError::Unavailable
+        let task = move || {
+            let local = LocalReader::open(&context, group);
+            match local.find_object(descriptor.first_segment) {
+                Ok(current) if current == Some(descriptor) => {
+                    context.missing_objects.add_candidate(group, descriptor);
+                    local.describe_missing_object(descriptor.key)
+                }
+                Ok(_) => StoredReadError::Replan,
+                Err(error) => error,
             }
-            Ok(_) => StoredReadError::Replan,
-            Err(error) => error,
-        }
+        };
+        self.context.executor.run(Priority::Foreground, task).await
     }
 }

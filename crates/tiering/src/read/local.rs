@@ -9,7 +9,9 @@ use tailwater_streams::{
     ReceiptLocation, ReceiptQuery, RowSource, StoredRead, find_object, has_stream, list_stream_segments,
     locate_range, locate_receipt,
 };
-use tailwater_types::{GroupId, ObjectDescriptor, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset};
+use tailwater_types::{
+    GroupId, ObjectDescriptor, ObjectKey, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset,
+};
 
 use crate::{StoredReadError, TieringContext};
 
@@ -216,6 +218,12 @@ impl<'a> LocalReader<'a> {
     fn require_complete_restore(&self) -> Result<(), StoredReadError> {
         let is_partial = self.view.get_header().is_some_and(|header| header.restore.is_partial());
         if is_partial { Err(StoredReadError::Replan) } else { Ok(()) }
+    }
+
+    /// Returns the error for the missing object `key`, which this view lists.
+    pub fn describe_missing_object(&self, key: ObjectKey) -> StoredReadError {
+        let replacement_count = self.view.get_header().map_or(0, |header| header.count_replacements());
+        StoredReadError::Missing { key, replacement_count }
     }
 
     pub fn is_segment_local(&self, segment: SegmentId) -> bool {

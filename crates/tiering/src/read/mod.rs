@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tailwater_budget::{Budget, Reservation};
 use tailwater_streams::{ReceiptQuery, StoredRead};
 use tailwater_types::limits::STORED_READ_OVERHEAD_BYTES;
-use tailwater_types::{GroupId, Outcome, Priority, ReadPage, RequestContext};
+use tailwater_types::{GroupId, ObjectKey, Outcome, Priority, ReadPage, RequestContext};
 use tokio::time::{Instant, timeout_at};
 
 use self::cold::ColdReader;
@@ -64,6 +64,14 @@ pub enum StoredReadError {
     /// The disk or the object store did not answer. The client can retry.
     #[error("stored bytes are unavailable")]
     Unavailable,
+    /// The bucket lacks an object of the last checkpoint. Plan again if the applied state has later replacements.
+    #[error("object {key:?} is not in the object store")]
+    Missing {
+        /// The object.
+        key: ObjectKey,
+        /// The checkpoint's [`tailwater_streams::GroupHeader::count_replacements`].
+        replacement_count: u64,
+    },
     /// Every copy that this node can read failed verification.
     #[error("stored bytes are corrupt")]
     Corrupt,

@@ -124,7 +124,8 @@ async fn refuse_substituted_missing_or_stalled_object() {
     let paths: Vec<_> = node.store.state.lock().puts.iter().map(|(path, _)| path.clone()).collect();
     node.store.objects.rename(&paths[1], &paths[0]).await.unwrap();
     assert_eq!(node.verify_page(GROUP, 0, 10).await, Err(StoredReadError::Corrupt));
-    assert_eq!(node.verify_page(GROUP, 100, 10).await, Err(StoredReadError::Unavailable));
+    let result = node.verify_page(GROUP, 100, 10).await;
+    assert!(matches!(result, Err(StoredReadError::Missing { replacement_count: 0, .. })), "{result:?}");
     node.store.state.lock().is_stalled = true;
     assert_eq!(node.verify_page(GROUP, 200, 10).await, Err(StoredReadError::Unavailable));
     node.store.state.lock().is_stalled = false;
