@@ -151,7 +151,7 @@ impl MessageDispatcher {
             Message::Heartbeat(heartbeat) if usize::from(heartbeat.worker_count) == shard_count => {
                 heartbeat.worker
             }
-            Message::Heartbeat(_) => return select_first_workers(shard_count),
+            Message::Heartbeat(_) | Message::UnnamedWait(()) => return select_first_workers(shard_count),
             // The answer to a probe follows the reports of one router, so workers without groups answer too.
             Message::SubscriptionsLost { .. } | Message::LeaderHint(_) | Message::DelayProbe(_) => {
                 return all_workers;

@@ -314,6 +314,7 @@ impl Worker {
             }
         }
         self.context.router.set_wall_time(self.node.get_wall_time());
+        self.context.shard.set_unnamed_wait_start(self.context.router.update_unnamed_waits(now));
         self.context.router.handle_tick(now);
         self.pending_tasks
             .handle_tick(now, &self.context.router, || self.context.shard.list_groups_with_pending_tasks());
@@ -444,6 +445,7 @@ impl Worker {
             | Message::LeaderHint(_) => {
                 router.receive_message(source, message, now);
             }
+            Message::UnnamedWait(()) => shard.handle_unnamed_wait(source, now),
             Message::Ping { worker } => {
                 shard.receive_message(source, message, now);
                 outbox.send(source, Message::Pong { worker, run_id: self.node.environment.run_id });

@@ -1,58 +1,103 @@
-//! How far the reports of delayed requests have arrived from each congested node.
+//! How far each node has reported its delayed requests by name.
 //!
 //! A report can itself wait for seconds in a socket, so its absence does not prove that a stream is idle. A shard
-//! therefore probes each node that shows congestion. An answer follows the node's earlier reports on their path, and
-//! advances its *watermark*. No timer fires on the time after the lowest watermark. See `journal/delay-watermarks.md`.
+//! therefore probes nodes: all while it has a short timer, and otherwise those that show congestion. An answer follows
+//! the node's earlier reports on their path, and advances its *watermark*, up to the oldest wait that the node cannot
+//! name. No timer fires on the time after the watermark of a node that is congested, or whose answer is overdue. See
+//! `journal/delay-watermarks.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use tailwater_types::{ClusterVersion, DelayProbe, DelayProbeAnswer, Message, NodeId};
 
+use crate::Shard;
 use crate::group::Context;
 
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
-/// All nodes together get one probe in this time, so the cost does not grow with the cluster.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// All congested nodes together get one probe in this time, and so do all others. So the cost does not grow with the cluster.
 const PROBE_SPACING: Duration = Duration::from_millis(5);
+/// A later answer is overdue.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
 /// A router sends a report within this time after a request's arrival, or after a link reset that may have lost one.
 const MAX_REPORT_WAIT: Duration = Duration::from_millis(600);
-/// Probing ends once the watermark is this far past the last sign of congestion.
-const RECOVERY_DURATION: Duration = Duration::from_secs(5);
+/// A congestion ends once the node has answered a probe from this long after its last sign.
+const RECOVERY_DURATION: Duration = Duration::from_secs(5).saturating_add(MAX_REPORT_WAIT);
 /// It also ends this long after that sign, when the node's routers have timed out the requests of that time. A node that
 /// has answered no probe of this time counts as cut off, and holds no timer until it answers again.
 const PROBING_TIMEOUT: Duration = Duration::from_secs(25);
 
+/// The last answer of one worker.
+#[derive(Debug, Clone, Copy)]
+struct WorkerProgress {
+    probe_time: Duration,
+    unnamed_wait: Duration,
+}
+
 #[derive(Debug)]
-struct CongestedNode {
-    congested_at: Duration,
+struct ProbedNode {
+    /// The last sign of a congestion that has not ended.
+    congested_at: Option<Duration>,
     /// An answer to an earlier probe may follow lost reports.
     min_probe_time: Duration,
     next_probe_at: Duration,
     /// Indexed by the node's worker. Never empty.
-    watermarks: SmallVec<[Duration; 4]>,
+    workers: SmallVec<[WorkerProgress; 4]>,
 }
 
-impl CongestedNode {
-    fn get_watermark(&self) -> Duration {
-        self.watermarks.iter().copied().min().unwrap_or_default()
+impl ProbedNode {
+    fn new(contact_time: Duration) -> Self {
+        let progress = WorkerProgress { probe_time: contact_time, unnamed_wait: Duration::ZERO };
+        Self {
+            congested_at: None,
+            min_probe_time: Duration::ZERO,
+            next_probe_at: Duration::ZERO,
+            workers: [progress].into_iter().collect(),
+        }
+    }
+
+    /// Returns the time of the last probe that all workers have answered.
+    fn get_answered_time(&self) -> Duration {
+        self.workers.iter().map(|worker| worker.probe_time).min().unwrap_or_default()
+    }
+
+    /// Returns whether the node is congested or its answer is overdue, if it is probed once in `interval`.
+    fn is_delayed(&self, interval: Duration, now: Duration) -> bool {
+        self.congested_at.is_some() || now > self.get_answered_time() + interval + ANSWER_TIMEOUT
     }
 
     /// Returns the watermark, unless the node counts as cut off.
-    fn find_holding_watermark(&self, now: Duration) -> Option<Duration> {
-        Some(self.get_watermark()).filter(|&watermark| now < watermark + MAX_REPORT_WAIT + PROBING_TIMEOUT)
+    fn find_watermark(&self, now: Duration) -> Option<Duration> {
+        let compute_watermark = |worker: &WorkerProgress| {
+            worker.probe_time.saturating_sub(MAX_REPORT_WAIT.max(worker.unnamed_wait))
+        };
+        let watermark = self.workers.iter().map(compute_watermark).min();
+        watermark.filter(|_| now < self.get_answered_time() + PROBING_TIMEOUT)
     }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct DelayWatermarks {
-    nodes: BTreeMap<NodeId, CongestedNode>,
-    /// At most the watermark of each of `nodes` that is not cut off, and absent only if there is none.
+    nodes: BTreeMap<NodeId, ProbedNode>,
+    /// The nodes that have sent nothing yet, or nothing since a link reset without an earlier delay. Such a reset is the
+    /// end of a process, so they hold no timer.
+    stopped_nodes: BTreeSet<NodeId>,
+    /// At most the watermark of each node that holds the timers, and absent only if there is none.
     min_watermark: Option<Duration>,
+    /// The interval between the probes of a node that is not congested.
+    routine_interval: Duration,
+    has_short_timers: bool,
+    /// The start of the oldest wait that this worker's router cannot name.
+    unnamed_wait_start: Option<Duration>,
+}
+
+fn compute_probe_interval(node_count: usize) -> Duration {
+    MIN_PROBE_INTERVAL.max(PROBE_SPACING * node_count as u32)
 }
 
 impl DelayWatermarks {
-    /// Returns how much of the time before `now` can have delayed requests whose reports have not arrived.
+    /// Returns how much of the time before `now` can have delayed requests whose names have not arrived.
     #[inline]
     pub(crate) fn measure_lag(&self, now: Duration) -> Duration {
         self.min_watermark.map_or(Duration::ZERO, |watermark| now.saturating_sub(watermark))
@@ -61,67 +106,140 @@ impl DelayWatermarks {
     pub(crate) fn record_link_reset(&mut self, node: NodeId, now: Duration) {
         if let Some(state) = self.nodes.get_mut(&node) {
             state.min_probe_time = now + MAX_REPORT_WAIT;
+            if state.is_delayed(self.routine_interval, now) {
+                return;
+            }
         }
+        self.stopped_nodes.insert(node);
+    }
+
+    fn record_congestion(&mut self, node: NodeId, now: Duration) {
+        self.stopped_nodes.remove(&node);
+        let state = self.nodes.entry(node).or_insert_with(|| ProbedNode::new(now));
+        if state.congested_at.replace(now).is_none() {
+            state.next_probe_at = now;
+        }
+        self.min_watermark = self.min_watermark.into_iter().chain(state.find_watermark(now)).min();
     }
 }
 
 impl Context {
-    /// Starts or extends the probing of `node`, whose requests or messages wait.
+    /// A node of an earlier version would never answer.
+    pub(crate) fn can_probe_nodes(&self) -> bool {
+        self.proposals.accepted_versions.oldest >= ClusterVersion::RELEASE_0_4
+    }
+
+    /// Makes timers wait for the watermark of `node`, whose requests or messages wait.
     pub(crate) fn record_congestion(&mut self, node: NodeId) {
-        if node == self.config.node_id
-            || self.proposals.accepted_versions.oldest < ClusterVersion::RELEASE_0_4
-        {
-            return;
-        }
-        let now = self.now;
-        let state = self.delay_watermarks.nodes.entry(node).or_insert_with(|| CongestedNode {
-            congested_at: now,
-            min_probe_time: Duration::ZERO,
-            next_probe_at: now,
-            watermarks: [now.saturating_sub(MAX_REPORT_WAIT)].into_iter().collect(),
-        });
-        state.congested_at = now;
-        if let Some(watermark) = state.find_holding_watermark(now) {
-            let min_watermark = self.delay_watermarks.min_watermark.get_or_insert(watermark);
-            *min_watermark = watermark.min(*min_watermark);
+        if node != self.config.node_id && self.can_probe_nodes() {
+            self.delay_watermarks.record_congestion(node, self.now);
         }
     }
 
-    /// Runs in each tick.
-    pub(crate) fn probe_congested_nodes(&mut self) {
-        let (now, DelayWatermarks { nodes, min_watermark }) = (self.now, &mut self.delay_watermarks);
-        nodes.retain(|_, state| {
-            state.get_watermark() < state.congested_at + RECOVERY_DURATION
-                && now < state.congested_at + PROBING_TIMEOUT
+    /// Adds the nodes that may get the renewal of a short timer, and removes those that need no further probe.
+    fn update_probed_nodes(&mut self) {
+        let (now, health, watermarks) = (self.now, &self.health, &mut self.delay_watermarks);
+        let is_routine =
+            |node| watermarks.has_short_timers && node != self.config.node_id && health.is_member(node);
+        watermarks.nodes.retain(|&node, state| {
+            let answered_time = state.get_answered_time();
+            (state.congested_at)
+                .take_if(|time| answered_time >= *time + RECOVERY_DURATION || now >= *time + PROBING_TIMEOUT);
+            state.congested_at.is_some() || is_routine(node)
         });
-        *min_watermark = nodes.values().filter_map(|state| state.find_holding_watermark(now)).min();
-        let interval = MIN_PROBE_INTERVAL.max(PROBE_SPACING * nodes.len() as u32);
+        for node in health.iter_members().filter(|&node| is_routine(node)) {
+            watermarks.nodes.entry(node).or_insert_with(|| {
+                let silence = health.get_silence(node, now);
+                if silence >= PROBING_TIMEOUT {
+                    watermarks.stopped_nodes.insert(node);
+                }
+                ProbedNode::new(now.saturating_sub(silence))
+            });
+        }
+        watermarks.stopped_nodes.retain(|&node| !health.is_up(node) && health.is_member(node));
+    }
+
+    /// Runs in each tick.
+    pub(crate) fn probe_nodes(&mut self) {
+        let (now, watermarks) = (self.now, &mut self.delay_watermarks);
+        let congested_count = watermarks.nodes.values().filter(|state| state.congested_at.is_some()).count();
+        watermarks.routine_interval = compute_probe_interval(watermarks.nodes.len());
+        watermarks.min_watermark = None;
         let probe = DelayProbe {
             run_id: self.config.run_id,
             worker: self.config.worker,
             time_ms: now.as_millis() as u64,
         };
-        for (&node, state) in nodes.iter_mut().filter(|(_, state)| now >= state.next_probe_at) {
-            state.next_probe_at = now + interval;
-            self.output.send_message(node, Message::DelayProbe(probe));
+        for (&node, state) in &mut watermarks.nodes {
+            if state.is_delayed(watermarks.routine_interval, now) && !watermarks.stopped_nodes.contains(&node)
+            {
+                let watermark = state.find_watermark(now);
+                watermarks.min_watermark = watermarks.min_watermark.into_iter().chain(watermark).min();
+            }
+            if now >= state.next_probe_at {
+                let interval = match state.congested_at {
+                    Some(_) => compute_probe_interval(congested_count),
+                    None => watermarks.routine_interval,
+                };
+                state.next_probe_at = now + interval - crate::TICK_INTERVAL / 2;
+                self.output.send_message(node, Message::DelayProbe(probe));
+            }
         }
     }
 
     pub(crate) fn answer_delay_probe(&mut self, sender: NodeId, probe: DelayProbe) {
         let (worker, worker_count) = (self.config.worker, self.config.worker_count as u8);
-        self.output.send_message(
-            sender,
-            Message::DelayProbeAnswer(DelayProbeAnswer { probe, worker, worker_count }),
-        );
+        let unnamed_wait =
+            self.now.saturating_sub(self.delay_watermarks.unnamed_wait_start.unwrap_or(self.now));
+        let unnamed_wait_ms = unnamed_wait.as_millis().try_into().unwrap_or(u32::MAX);
+        let answer = DelayProbeAnswer { probe, worker, worker_count, unnamed_wait_ms };
+        self.output.send_message(sender, Message::DelayProbeAnswer(answer));
     }
 
     pub(crate) fn receive_delay_probe_answer(&mut self, sender: NodeId, answer: DelayProbeAnswer) {
         let Some(state) = self.delay_watermarks.nodes.get_mut(&sender) else { return };
         let probe_time = Duration::from_millis(answer.probe.time_ms);
-        if answer.probe.run_id == self.config.run_id && probe_time >= state.min_probe_time {
-            state.watermarks.resize(answer.worker_count.into(), state.get_watermark());
-            let watermark = &mut state.watermarks[usize::from(answer.worker)];
-            *watermark = probe_time.saturating_sub(MAX_REPORT_WAIT).max(*watermark);
+        if answer.probe.run_id != self.config.run_id || probe_time < state.min_probe_time {
+            return;
         }
+        let initial_progress =
+            WorkerProgress { probe_time: state.get_answered_time(), unnamed_wait: Duration::ZERO };
+        state.workers.resize(answer.worker_count.into(), initial_progress);
+        let progress = &mut state.workers[usize::from(answer.worker)];
+        if probe_time >= progress.probe_time {
+            let unnamed_wait = Duration::from_millis(answer.unnamed_wait_ms.into());
+            *progress = WorkerProgress { probe_time, unnamed_wait };
+        }
+        if answer.unnamed_wait_ms > 0 {
+            self.record_unnamed_wait(sender);
+        }
+    }
+
+    /// Unlike a report by name, such a wait needs probes on this node too.
+    fn record_unnamed_wait(&mut self, node: NodeId) {
+        if self.delay_watermarks.has_short_timers {
+            self.delay_watermarks.record_congestion(node, self.now);
+        }
+    }
+}
+
+impl Shard {
+    /// Runs with each heartbeat. A follower probes too, because it may be the next leader.
+    pub(crate) fn plan_probes(&mut self) {
+        let context = &mut self.context;
+        context.delay_watermarks.has_short_timers = context.can_probe_nodes()
+            && self.groups.iter().any(|group| context.machines.get_header(group.id).has_short_timers());
+        context.update_probed_nodes();
+    }
+
+    /// Sets when the oldest wait began that this worker's router cannot name. Call it in each tick.
+    pub fn set_unnamed_wait_start(&mut self, start_time: Option<Duration>) {
+        self.context.delay_watermarks.unnamed_wait_start = start_time;
+    }
+
+    /// Handles a [`Message::UnnamedWait`] from `node`.
+    pub fn handle_unnamed_wait(&mut self, node: NodeId, now: Duration) {
+        self.context.now = now;
+        self.context.record_unnamed_wait(node);
     }
 }

@@ -7,8 +7,9 @@
 //!
 //! A single check that finds the group slow is no outage. The leader's own count continues, but the confirmation waits
 //! until the requests of that time, or their routers' reports, have arrived. It waits likewise for the reports of a
-//! congested node, as [`crate::delay_watermarks`] describes.
+//! congested node, and for requests without names, as [`crate::delay_watermarks`] describes.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -42,8 +43,8 @@ const MAX_POSTPONEMENT_BURST_COUNT: usize = 1024;
 const POSTPONEMENTS_PER_TICK: usize = 10;
 /// The clock skips an interval while it is further ahead of a quorum. This exceeds the age and jitter of heartbeats.
 const MAX_UNCONFIRMED_MS: u64 = 400;
-/// The clock stands still while reports lag by more, because a wider spread would make new deadlines suspect.
-const MAX_REPORT_LAG: Duration = Duration::from_millis(MAX_CLOCK_SPREAD_MS - 2_000);
+/// The clock gets at most this far ahead of the reports, because a wider spread would make new deadlines suspect.
+const MAX_UNREPORTED_TIME: Duration = Duration::from_millis(MAX_CLOCK_SPREAD_MS - 2_000);
 /// Limits by how much the wrong time of a file can delay timers. It is 30 days.
 const MAX_UPGRADE_DOWNTIME_MS: u64 = 30 * 86_400_000;
 /// An idle group saves its service time whenever a third of its idle time is unsaved, within these bounds.
@@ -53,6 +54,7 @@ const MAX_SAVE_INTERVAL: Duration = Duration::from_mins(10);
 const MAX_LISTING_LAG: Duration = Duration::from_millis(100);
 /// Without a TTL or a timeout, saving more often than this is not worth the writes.
 const SAVES_PER_RETENTION: u64 = 16;
+const NO_LIMIT: ServiceMillis = UnixMillis(u64::MAX);
 
 const _: () = assert!(DELAY_REPORT_PAUSE.as_millis() < POSTPONEMENT_MS as u128);
 const _: () = assert!(MIN_SAVE_INTERVAL.as_millis() <= MAX_SAVE_INTERVAL.as_millis());
@@ -89,8 +91,26 @@ struct ServiceClock {
     last_result: CheckResult,
     /// The time that a quorum had reported at the last check that found the group available and the clock running.
     available_time: ServiceMillis,
-    /// While present, no later time is confirmed. Two successful checks in a row remove it, once the clock runs.
-    confirmation_limit: Option<ServiceMillis>,
+    /// No later time is confirmed. Two successful checks in a row set it to [`NO_LIMIT`], once the clock runs.
+    confirmation_limit: ServiceMillis,
+    /// Present if the last check has found a lag of reports.
+    lag_history: Option<Box<LagHistory>>,
+}
+
+#[derive(Debug, Default)]
+struct LagHistory {
+    /// The instant and the service time of each check, from the last one before the watermark on.
+    checks: VecDeque<(Duration, Duration)>,
+    /// The clock does not count beyond this until the next check.
+    max_time: Duration,
+}
+
+impl LagHistory {
+    /// Returns a lower bound of the service time at the instant `watermark`.
+    fn get_time_at(&self, watermark: Duration) -> Duration {
+        let check = self.checks.front().filter(|&&(checked_at, _)| checked_at <= watermark);
+        check.map_or(Duration::ZERO, |&(_, time)| time)
+    }
 }
 
 impl ServiceClock {
@@ -109,7 +129,8 @@ impl ServiceClock {
             last_silence: None,
             last_result: CheckResult::Available,
             available_time: UnixMillis::from_duration(time),
-            confirmation_limit: None,
+            confirmation_limit: NO_LIMIT,
+            lag_history: None,
         }
     }
 
@@ -117,7 +138,8 @@ impl ServiceClock {
     fn read_time(&mut self, now: Duration) -> ServiceMillis {
         let elapsed = now.saturating_sub(self.checked_at);
         if self.stopped_until.is_none() && elapsed <= MAX_CHECK_INTERVAL {
-            self.used_time = self.used_time.max(self.checked_time + elapsed);
+            let max_time = self.lag_history.as_ref().map_or(Duration::MAX, |history| history.max_time);
+            self.used_time = self.used_time.max(max_time.min(self.checked_time + elapsed));
         }
         UnixMillis::from_duration(self.used_time)
     }
@@ -128,11 +150,31 @@ impl ServiceClock {
         let report_lag = context.delay_watermarks.measure_lag(context.now);
         if !report_lag.is_zero() && self.stopped_until.is_some() {
             // A late report may have stopped the clock after the deadline of its stream.
-            self.confirmation_limit = Some(UnixMillis::ZERO);
+            self.confirmation_limit = UnixMillis::ZERO;
         }
-        let reported_time = UnixMillis::from_duration(self.used_time.saturating_sub(report_lag));
-        let time = self.confirmation_limit.map_or(reported_time, |limit| limit.min(reported_time));
+        let checked_time =
+            self.lag_history.as_ref().map(|history| history.get_time_at(context.now - report_lag));
+        let reported_time = self.used_time.saturating_sub(report_lag).max(checked_time.unwrap_or_default());
+        let time = self.confirmation_limit.min(UnixMillis::from_duration(reported_time));
         self.quorum.confirm_time(time, membership, context)
+    }
+
+    /// A lag above [`MAX_UNREPORTED_TIME`] slows the clock: it continues as the watermark passes its earlier checks.
+    fn limit_unreported_time(&mut self, confirmed_time: ServiceMillis, context: &Context) {
+        let report_lag = context.delay_watermarks.measure_lag(context.now);
+        if report_lag.is_zero() {
+            self.lag_history = None;
+            return;
+        }
+        let (history, watermark) = (self.lag_history.get_or_insert_default(), context.now - report_lag);
+        if history.checks.back().is_none_or(|&(_, time)| time < self.used_time) {
+            history.checks.push_back((context.now, self.used_time));
+        }
+        while history.checks.get(1).is_some_and(|&(checked_at, _)| checked_at <= watermark) {
+            history.checks.pop_front();
+        }
+        history.max_time =
+            history.get_time_at(watermark).max(confirmed_time.to_duration()) + MAX_UNREPORTED_TIME;
     }
 
     fn stop_until(&mut self, end: Duration) {
@@ -164,9 +206,9 @@ impl ServiceClock {
             self.stopped_until.take_if(|end| *end <= now);
         }
         if result != CheckResult::Available {
-            self.confirmation_limit = Some(UnixMillis::ZERO);
+            self.confirmation_limit = UnixMillis::ZERO;
         } else if self.stopped_until.is_none() {
-            self.confirmation_limit = (!was_available).then_some(self.available_time);
+            self.confirmation_limit = if was_available { NO_LIMIT } else { self.available_time };
             let own_time = UnixMillis::from_duration(self.used_time);
             self.available_time = self.quorum.compute_reported_time(own_time, membership, context);
         }
@@ -191,7 +233,8 @@ impl ServiceClock {
     fn limit_rate(&mut self, membership: &Membership, context: &Context) {
         let time = UnixMillis::from_duration(self.used_time);
         self.quorum.anchor_followers(time, membership, context);
-        self.confirm_time(membership, context);
+        let confirmed_time = self.confirm_time(membership, context);
+        self.limit_unreported_time(confirmed_time, context);
         if self.last_result != CheckResult::Slow
             && self.quorum.measure_lead_ms(time, membership, context) > MAX_UNCONFIRMED_MS
         {
@@ -404,8 +447,8 @@ impl Group {
                 && context.health.get_silence(node, now) >= DELAYING_SILENCE.start
         });
         let Some(clock) = &mut self.leader.clock.service else { return };
-        // If even a voter's heartbeats wait behind a backlog, its reports of delayed requests may too.
-        if has_congested_link || context.delay_watermarks.measure_lag(now) > MAX_REPORT_LAG {
+        // If even a voter's heartbeats wait behind a backlog, its reports may too, and only a probe shows for how long.
+        if has_congested_link && !context.can_probe_nodes() {
             clock.stop_until(now + GROUP_HEARTBEAT_INTERVAL / 2);
         }
         clock.record_check(result, has_silent_voter, log.get_membership(), context);

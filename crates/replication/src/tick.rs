@@ -24,7 +24,7 @@ impl Shard {
         context.parking_budget.handle_tick();
         context.query_limits.handle_tick();
         context.postponement_budget.handle_tick();
-        context.probe_congested_nodes();
+        context.probe_nodes();
         context.admission.handle_tick(context.condition.limits.cycle_length);
         // The duration of a stored read proves nothing, because it may wait for the object store.
         if context.has_stored_reads() {
@@ -41,6 +41,7 @@ impl Shard {
         self.redirect_waiting_writes();
         if self.is_heartbeat_due() {
             self.send_heartbeats(wall_time);
+            self.plan_probes();
             self.reduce_log_memory();
             for group in self.groups.iter().filter(|group| !group.is_frozen()) {
                 self.wal.queue_commit(group.id, &group.replica);

@@ -23,6 +23,7 @@ mod requests;
 mod router;
 mod tail;
 mod tails;
+mod unnamed_waits;
 
 pub use chunk::{Chunk, TailItem};
 pub use config::{RouterConfig, TICK_INTERVAL};
@@ -40,3 +41,4 @@ pub use requests::{ClientClass, RequestTiming};
 pub use router::RouterStats;
 pub use tail::Tail;
 pub use tails::{TailPolicy, WatchOutcome};
+pub use unnamed_waits::UnnamedWait;

@@ -339,6 +339,9 @@ pub enum Message {
     OfferWrite(#[serde(with = "crate::extensible")] WriteOffer),
     /// To every router of a replica's own node, and of the nodes that have lost their subscriptions to it.
     LeaderHint(#[serde(with = "crate::extensible")] LeaderHint),
+    /// To all shards with groups: the sender's answers to probes have an [`DelayProbeAnswer::unnamed_wait_ms`]. From
+    /// [`crate::ClusterVersion::RELEASE_0_4_REPAIRS`] on.
+    UnnamedWait(#[serde(with = "crate::extensible")] ()),
 }
 
 /// Names the leader of a group, or the candidate that is about to win. A wrong hint costs only a redirection.
@@ -372,6 +375,8 @@ pub struct DelayProbeAnswer {
     pub worker: WorkerIndex,
     /// The number of workers of its node.
     pub worker_count: u8,
+    /// The age of the oldest wait of a request that the worker does not report by name, or zero.
+    pub unnamed_wait_ms: u32,
 }
 
 impl Message {
@@ -384,7 +389,10 @@ impl Message {
     #[inline]
     pub fn is_urgent(&self) -> bool {
         match self {
-            Self::DelayedRequests { .. } | Self::DelayProbe(_) | Self::DelayProbeAnswer(_) => true,
+            Self::DelayedRequests { .. }
+            | Self::DelayProbe(_)
+            | Self::DelayProbeAnswer(_)
+            | Self::UnnamedWait(()) => true,
             Self::Forwarded(message) => matches!(message.content, crate::ForwardedContent::Report(_)),
             _ => false,
         }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use tailwater_router::{ProcedureError, RouteError, UnavailableCause};
-use tailwater_types::{ByteString, OffsetToken, StreamError};
+use tailwater_types::{ByteString, OffsetToken, StreamError, StreamName};
 
 use super::response::{CachePolicy, ResponseHead};
 
@@ -111,6 +111,7 @@ struct ProblemFields {
     code: ErrorCode,
     detail: Cow<'static, str>,
     head: ResponseHead,
+    renewed_stream: Option<(StreamName, bool)>,
 }
 
 #[derive(serde::Serialize)]
@@ -141,6 +142,22 @@ impl Problem {
         self
     }
 
+    /// Names the stream whose timers the failed request would have restarted, and whether those include a writer timeout.
+    #[cold]
+    pub fn set_renewed_stream(mut self, stream: Option<(StreamName, bool)>) -> Self {
+        self.0.renewed_stream = stream;
+        self
+    }
+
+    pub fn get_renewed_stream(&self) -> Option<(&StreamName, bool)> {
+        self.0.renewed_stream.as_ref().map(|(name, is_write)| (name, *is_write))
+    }
+
+    /// Returns the `Retry-After` of a 503.
+    pub fn get_retry_delay(&self) -> std::time::Duration {
+        std::time::Duration::from_secs(u64::from(self.0.head.retry_delay_seconds) + 1)
+    }
+
     #[cold]
     pub fn new(code: ErrorCode, detail: impl Into<Cow<'static, str>>) -> Self {
         let head = ResponseHead {
@@ -154,7 +171,7 @@ impl Problem {
         if detail.len() > MAX_DETAIL_BYTES {
             detail = format!("{}...", &detail[..detail.floor_char_boundary(MAX_DETAIL_BYTES)]).into();
         }
-        Self(Box::new(ProblemFields { code, detail, head }))
+        Self(Box::new(ProblemFields { code, detail, head, renewed_stream: None }))
     }
 
     /// Describes a rejected append. `sequence` is the request's `Producer-Seq`.
@@ -190,7 +207,7 @@ impl Problem {
 
     /// Returns the response head and body.
     pub fn into_parts(self) -> (ResponseHead, Bytes) {
-        let ProblemFields { code, detail, head } = *self.0;
+        let ProblemFields { code, detail, head, .. } = *self.0;
         let (status, code) = code.get_status_and_code();
         let mut body = Vec::with_capacity(64 + detail.len());
         serde_json::to_writer(&mut body, &ProblemBody { code, detail: &detail, status })

@@ -3,18 +3,21 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use tailwater_access::{Action, Grant, Selector};
+use tailwater_access::{Action, Selector};
+use tailwater_router::UnnamedWait;
 use tailwater_types::StreamName;
 
 use super::StreamService;
 use super::dispatch::Route;
+use super::token_queue::TokenUse;
 use crate::protocol::extended::ExtendedRequest;
+use crate::protocol::problem::Problem;
 use crate::protocol::request::{AppendHead, ReadMode, StreamRequest};
 
 /// A waiting request is reported this often.
 pub const DELAY_REPORT_INTERVAL: Duration = Duration::from_millis(300);
 
-/// Returns the stream whose timers `route` restarts, and whether those include a writer timeout.
+/// Returns the stream whose timers `route` or its client's next request restarts, and whether those include a writer timeout.
 pub(super) fn find_renewed_stream(route: &Route) -> Option<(&StreamName, bool)> {
     let Route::Stream(request) = route else { return None };
     match request {
@@ -28,9 +31,13 @@ pub(super) fn find_renewed_stream(route: &Route) -> Option<(&StreamName, bool)> 
             ExtendedRequest::Patch(head) => Some((&head.name, false)),
             // A producer appends only after its fence or barrier.
             ExtendedRequest::Fence { name, .. } | ExtendedRequest::Barrier { name, .. } => Some((name, true)),
+            ExtendedRequest::DescribeName(name) => Some((name, true)),
+            ExtendedRequest::ReadMetadata(name) => Some((name, false)),
             _ => None,
         },
-        StreamRequest::Delete(..) | StreamRequest::Head(..) | StreamRequest::Preflight => None,
+        // A client looks up the incarnation or the writer timeout before its first write or renewal.
+        StreamRequest::Head(name, _) => Some((name, true)),
+        StreamRequest::Delete(..) | StreamRequest::Preflight => None,
     }
 }
 
@@ -44,25 +51,58 @@ pub(super) fn needs_periodic_reports(route: &Route) -> bool {
     }
 }
 
+/// Calls `visit` for each stream that `route` may renew, before its body has arrived. `None` stands for unknown streams.
+fn visit_renewed_streams(route: &Route, mut visit: impl FnMut(Option<(&StreamName, bool)>)) {
+    // The names are in the body, so each stream that the client may use counts.
+    let (grant, action) = match route {
+        Route::Batch(grant) => (grant, Action::Write),
+        Route::MultiTail(query) => (&query.grant, Action::Read),
+        _ => return find_renewed_stream(route).into_iter().for_each(|stream| visit(Some(stream))),
+    };
+    let Some(grant) = grant else { return visit(None) };
+    for scope in grant.scopes.iter().filter(|scope| scope.actions.contains(&action)) {
+        match &scope.selector {
+            Selector::Stream(name) => {
+                StreamName::parse(name).iter().for_each(|name| visit(Some((name, action == Action::Write))))
+            }
+            Selector::Prefix(_) => visit(None),
+        }
+    }
+}
+
 impl StreamService {
-    /// Reports a request whose body has not arrived.
+    /// Reports the known streams of a request whose body waits.
     pub(super) fn report_delayed_head(&self, route: &Route) {
-        if let Route::Batch(Some(grant)) = route {
-            self.report_writable_streams(grant);
-        } else if let Some((name, is_write)) = find_renewed_stream(route) {
-            self.router.record_delay(name, is_write);
+        visit_renewed_streams(route, |stream| {
+            stream.into_iter().for_each(|(name, is_write)| self.router.record_delay(name, is_write))
+        });
+    }
+
+    /// Covers the streams that [`Self::report_delayed_head`] omits, if there are any.
+    pub(super) fn begin_unnamed_wait(&self, route: &Route) -> Option<UnnamedWait> {
+        let mut has_unknown_streams = false;
+        visit_renewed_streams(route, |stream| has_unknown_streams |= stream.is_none());
+        has_unknown_streams.then(|| self.router.begin_unnamed_wait())
+    }
+
+    /// Holds the timers of `stream`, or all for `None`, until the retry of a client that gets `problem`.
+    pub(super) fn report_refusal(&self, stream: Option<(&StreamName, bool)>, problem: &Problem) {
+        if problem.get_status() >= 500 {
+            // Clients add up to half of the delay as jitter.
+            self.router.record_awaited_retry(stream, problem.get_retry_delay() * 3 / 2);
         }
     }
 
-    /// A batch's names are in its body, so each stream that its client may append to counts.
-    fn report_writable_streams(&self, grant: &Grant) {
-        for scope in grant.scopes.iter().filter(|scope| scope.actions.contains(&Action::Write)) {
-            match &scope.selector {
-                Selector::Stream(name) => {
-                    StreamName::parse(name).iter().for_each(|name| self.router.record_refusal(name))
-                }
-                Selector::Prefix(_) => self.router.record_unknown_refusal(),
-            }
+    /// Reports a request that does not execute.
+    pub(super) fn report_refused_head(&self, route: &Route, problem: &Problem) {
+        visit_renewed_streams(route, |stream| self.report_refusal(stream, problem));
+    }
+
+    /// Reports a request whose token was not verified. Anybody could keep a stream alive in this way, so it does not
+    /// count while most tokens are forged.
+    pub(super) fn report_refused_token(&self, route: &Route, token_use: TokenUse, problem: &Problem) {
+        if !self.token_queues.get_history(token_use).is_forged() {
+            self.report_refused_head(route, problem);
         }
     }
 }

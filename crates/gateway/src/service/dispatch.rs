@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tailwater_access::Grant;
+use tailwater_router::UnnamedWait;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{ByteString, ClientId, ClusterId, GroupId};
 
@@ -214,16 +215,29 @@ impl RequestDispatcher {
                         }
                         return (request, Some(verification));
                     }
-                    Err(problem) => request.route = Err(problem),
+                    Err(problem) => self.finish_verification(&mut request, token_use, Err(problem)),
                 }
             }
         }
         (request, None)
     }
 
-    /// Turns `request` into a refusal unless `grant` allows it. A request for which [`Self::parse_request`] has
-    /// returned a verification must pass this before anything else.
-    pub(crate) fn authorize_request(&self, request: &mut ParsedRequest, grant: Result<Rc<Grant>, Problem>) {
+    /// Like [`Self::authorize_request`], with the result of the queue for `token_use`. A request for which
+    /// [`Self::parse_request`] has returned a verification must pass this before anything else.
+    pub(crate) fn finish_verification(
+        &self,
+        request: &mut ParsedRequest,
+        token_use: TokenUse,
+        grant: Result<Rc<Grant>, Problem>,
+    ) {
+        if let (Ok(route), Err(problem)) = (&request.route, &grant) {
+            self.service.report_refused_token(route, token_use, problem);
+        }
+        self.authorize_request(request, grant);
+    }
+
+    /// Turns `request` into a refusal unless `grant` allows it.
+    fn authorize_request(&self, request: &mut ParsedRequest, grant: Result<Rc<Grant>, Problem>) {
         let Ok(route) = &mut request.route else { return };
         let result = grant.and_then(|grant| {
             request.subject_id = grant.subject_hash.map(ClientId);
@@ -259,9 +273,14 @@ impl RequestDispatcher {
             .take_permit(route, PermitRequest { client, subject_id, head_charge_bytes, is_bulk })
     }
 
-    /// Tells the leaders that `request` waits or is refused before its body has arrived.
+    /// Tells the leaders that `request` waits before its body has arrived.
     pub fn report_delay(&self, request: &ParsedRequest) {
         request.route.iter().for_each(|route| self.service.report_delayed_head(route));
+    }
+
+    /// Begins the wait of `request` for upload memory, if [`Self::report_delay`] cannot name its streams.
+    pub fn begin_unnamed_wait(&self, request: &ParsedRequest) -> Option<UnnamedWait> {
+        self.service.begin_unnamed_wait(request.route.as_ref().ok()?)
     }
 
     /// Answers `request`. `body` is the complete body with the request's permit, or why the request cannot execute.
@@ -277,16 +296,19 @@ impl RequestDispatcher {
                 .record_load(&client.worker.load_sampler, body.as_ref().map_or(0, |(bytes, _)| bytes.len()));
         }
         if let Some(delay) = request.refusal_delay {
+            let route = request.route.ok();
+            let stream =
+                route.as_ref().and_then(find_renewed_stream).map(|(name, is_write)| (name.clone(), is_write));
             return Box::pin(async move {
                 dispatcher.service.wait_before_refusal(delay).await;
-                let mut response =
-                    dispatcher.finish_response(Err(dispatcher.service.refuse_shed_write()), None, options);
+                let problem = dispatcher.service.refuse_shed_write().set_renewed_stream(stream);
+                let mut response = dispatcher.finish_response(Err(problem), None, options);
                 response.head.needs_refusal_delay = false;
                 response
             });
         }
-        if body.as_ref().is_err_and(Problem::is_overload) {
-            self.report_delay(&request);
+        if let (Ok(route), Err(problem)) = (&request.route, &body) {
+            self.service.report_refused_head(route, problem);
         }
         if let Ok(Route::Stream(StreamRequest::Append(head))) = &mut request.route {
             head.trace = request.trace.take();
@@ -349,9 +371,7 @@ impl RequestDispatcher {
                     } else {
                         execution.await
                     };
-                    if result.as_ref().is_err_and(|problem| problem.get_status() >= 500) {
-                        report_delay();
-                    }
+                    let result = result.map_err(|problem| problem.set_renewed_stream(renewed_stream));
                     let mut result = result.and_then(|response| authorize_response(read_token, response));
                     if let Ok(response) = &mut result {
                         response.body.keep_permit(permit);
@@ -435,7 +455,11 @@ impl RequestDispatcher {
         })
     }
 
+    /// Each problem that a client gets passes here, with its final `Retry-After`.
     pub(super) fn count_problem(&self, problem: &Problem) {
+        if let stream @ Some(_) = problem.get_renewed_stream() {
+            self.service.report_refusal(stream, problem);
+        }
         self.count_errors(problem.get_status());
         if problem.get_status() >= 500 {
             *self.service.metrics.refusals.lock().entry(problem.get_code_name()).or_default() += 1;

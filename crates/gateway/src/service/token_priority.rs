@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use super::StreamService;
 use super::fair_semaphore::FairSemaphore;
-use super::token_queue::NewToken;
+use super::token_queue::{NewToken, TokenUse};
 use crate::scheduler::WorkClass;
 
 /// A token that is verified within this time needs no watch. The delay doubles for each lost watch.
@@ -37,7 +37,7 @@ pub(super) struct TailPosition {
     pub start: ReadStart,
 }
 
-/// The recent valid tokens of tails minus the invalid ones, in the ordinary order. A watch needs a surplus on its connection,
+/// The recent valid tokens minus the invalid ones, in the ordinary order. A watch needs a surplus on its connection,
 /// or for a new connection on its worker. So a flood of forged tokens causes no reads, and takes no priority from a proxy's connection.
 #[derive(Default)]
 pub struct TokenHistory(Cell<Option<u8>>);
@@ -59,7 +59,6 @@ pub(super) struct TokenPriority {
     watch_turn: FairSemaphore,
     /// Streams take turns, so that a large audience does not delay the conversations.
     verification_turn: FairSemaphore,
-    pub token_history: TokenHistory,
     /// Keyed, or a client could observe a denial on another stream through a colliding name of its own.
     name_hasher: RandomState,
     /// The name hashes of the streams with a denied early verification, and since when they are collected. Further
@@ -72,7 +71,6 @@ impl TokenPriority {
         Self {
             watch_turn: FairSemaphore::new(1, timeout),
             verification_turn: FairSemaphore::new(1, timeout),
-            token_history: TokenHistory::default(),
             name_hasher: RandomState::new(),
             denied_streams: RefCell::new((FxHashSet::default(), Instant::now())),
         }
@@ -121,7 +119,9 @@ impl StreamService {
         loop {
             sleep(delay).await;
             delay *= 2;
-            if token.history.0.get().or(priority.token_history.0.get()).unwrap_or(0) == 0 {
+            if token.history.0.get().or(self.token_queues.get_history(TokenUse::Tail).0.get()).unwrap_or(0)
+                == 0
+            {
                 continue;
             }
             // Leadership moves end thousands of watches. Those must not delay the first one of a reader that has just moved.

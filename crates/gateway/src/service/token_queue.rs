@@ -65,6 +65,7 @@ impl NewToken {
 pub struct Verification {
     /// Yields the sender of a request, and how long that took.
     pub result: RemoteHandle<(Result<Rc<Grant>, Problem>, Duration)>,
+    pub token_use: TokenUse,
     /// Present for a live read whose streams are not known yet.
     position_sender: Option<oneshot::Sender<Vec<TailPosition>>>,
 }
@@ -95,6 +96,7 @@ struct TokenQueue {
     budget: FairBudget,
     turn: FairSemaphore,
     verified_count: Cell<u64>,
+    history: TokenHistory,
     retries: MeteredSlotQueue,
 }
 
@@ -109,7 +111,7 @@ impl TokenQueue {
 
 /// What a request with a new token asks for.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum TokenUse {
+pub enum TokenUse {
     Write,
     Read,
     /// An SSE read or a long-poll.
@@ -130,6 +132,7 @@ impl TokenQueues {
             budget: FairBudget::new(budget),
             turn: FairSemaphore::new(1, timeout),
             verified_count: Cell::new(0),
+            history: TokenHistory::default(),
             retries: MeteredSlotQueue::new(2 * config.token_queue_timeout),
         };
         Self {
@@ -142,6 +145,10 @@ impl TokenQueues {
             tail_timeouts: TailTimeouts::new(),
             priority: TokenPriority::new(config.tail_token_queue_timeout),
         }
+    }
+
+    pub fn get_history(&self, token_use: TokenUse) -> &TokenHistory {
+        &self.get_queue(token_use).history
     }
 
     fn get_queue(&self, token_use: TokenUse) -> &TokenQueue {
@@ -167,7 +174,9 @@ impl StreamService {
         let _turn = turn.ok_or_else(|| queue.refuse_with_retry_slot())?;
         queue.verified_count.update(|count| count + 1);
         let work = async { self.guard.verify_token(&token.text) };
-        self.worker.scheduler.run_in_turns(WorkClass::Signature, work).await
+        let result = self.worker.scheduler.run_in_turns(WorkClass::Signature, work).await;
+        queue.history.record_verification(result.is_ok());
+        result
     }
 
     async fn verify_tail_token(
@@ -175,7 +184,7 @@ impl StreamService {
         token: &NewToken,
         positions: oneshot::Receiver<Vec<TailPosition>>,
     ) -> Result<Rc<Grant>, Problem> {
-        let TokenQueues { tails: queue, priority, tail_timeouts, .. } = &self.token_queues;
+        let TokenQueues { tails: queue, tail_timeouts, .. } = &self.token_queues;
         let verify_early = async {
             let positions = positions.await.ok()?;
             let byte_count =
@@ -201,7 +210,6 @@ impl StreamService {
             () = wait_for_refusal => Err(self.refuse_tail_token(token)),
             result = self.verify_token_in_order(queue, token) => {
                 token.history.record_verification(result.is_ok());
-                priority.token_history.record_verification(result.is_ok());
                 tail_timeouts.record_verification();
                 result
             }
@@ -243,6 +251,7 @@ impl RequestDispatcher {
         let (dispatcher, start_time) = (self.clone(), Instant::now());
         let verify_token = async move {
             let (service, _reservation) = (&dispatcher.service, reservation);
+            let _wait = service.router.begin_unnamed_wait();
             match positions {
                 Some(positions) => service.verify_tail_token(&token, positions).await,
                 None => {
@@ -252,7 +261,7 @@ impl RequestDispatcher {
         };
         let (task, result) = verify_token.map(move |result| (result, start_time.elapsed())).remote_handle();
         tokio::task::spawn_local(task);
-        Ok(Verification { result, position_sender })
+        Ok(Verification { result, token_use, position_sender })
     }
 }
 

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tailwater_http::{HeadError, Malformed, RequestHead, RequestKey, ServerSession};
+use tailwater_router::UnnamedWait;
 use tailwater_types::cpu_cache::prefetch_value;
 
 use super::admission::Admission;
@@ -106,6 +107,8 @@ pub struct IncomingRequest {
     request: ParsedRequest,
     upload: Upload,
     expects_continue: bool,
+    /// Present while the upload of a batch is paused.
+    unnamed_wait: Option<UnnamedWait>,
 }
 
 pub struct OutgoingBody {
@@ -148,11 +151,10 @@ impl Exchange {
             &shared.client,
         );
         if let Err(problem) = admission.admit_path(&dispatcher.service.config, path) {
-            if verification.is_none() {
+            let Some(verification) = verification else {
                 return Self::execute_request(shared, request, Err(problem));
-            }
-            // An unverified request must not count as a delay of its stream.
-            dispatcher.authorize_request(&mut request, Err(problem));
+            };
+            dispatcher.finish_verification(&mut request, verification.token_use, Err(problem));
             return Self::admit_request(shared, admission, request, BodyHead::IGNORED, write_count);
         }
         let body_head = BodyHead {
@@ -194,7 +196,12 @@ impl Exchange {
             return Self::execute_request(shared, request, admission.map(|permit| (Bytes::new(), permit)));
         };
         match admission.and_then(|permit| Upload::new(&shared.client, permit, declared_length, limit_bytes)) {
-            Ok(upload) => Self::Receiving(Box::new(IncomingRequest { request, upload, expects_continue })),
+            Ok(upload) => Self::Receiving(Box::new(IncomingRequest {
+                request,
+                upload,
+                expects_continue,
+                unnamed_wait: None,
+            })),
             Err(problem) => Self::execute_request(shared, request, Err(problem)),
         }
     }
@@ -211,9 +218,10 @@ impl Exchange {
             return;
         };
         let Self::Verifying(unverified) = std::mem::replace(self, Self::Vacant) else { unreachable!() };
-        let UnverifiedRequest { mut request, body_head, write_count, body, body_result, .. } = *unverified;
+        let UnverifiedRequest { mut request, verification, body_head, write_count, body, body_result } =
+            *unverified;
         request.queue_time = queue_time;
-        shared.dispatcher.authorize_request(&mut request, grant);
+        shared.dispatcher.finish_verification(&mut request, verification.token_use, grant);
         *self = Self::admit_request(shared, admission, request, body_head, write_count);
         match body {
             Some((bytes, _reservation)) => self.receive_body(shared, &bytes),
@@ -344,6 +352,11 @@ impl Exchange {
                 }
                 if let Poll::Ready(total_bytes) = incoming.upload.poll_credit(context) {
                     responder.session.allow_body_bytes(key, total_bytes as u32, responder.output);
+                }
+                if !incoming.upload.is_paused() {
+                    incoming.unnamed_wait = None;
+                } else if incoming.unnamed_wait.is_none() {
+                    incoming.unnamed_wait = shared.dispatcher.begin_unnamed_wait(&incoming.request);
                 }
                 let report_delay = || shared.dispatcher.report_delay(&incoming.request);
                 let Err(problem) = incoming.upload.check_pause(context, report_delay) else {

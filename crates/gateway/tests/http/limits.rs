@@ -10,6 +10,7 @@ use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{ReadRequest, ReadStart, Request, StreamCommand, StreamName};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::{pause, sleep};
 
 use crate::client::{TEXT, read_until_closed};
 use crate::server::{run_test, run_test_with_config, wait_until};
@@ -121,6 +122,56 @@ fn limit_connections_and_tails() {
         let refused = TcpStream::connect(server.address).await.unwrap();
         assert!(read_until_closed(refused).await.starts_with("HTTP/1.1 503"));
         client.append_bytes("s", &[TEXT], "x").await;
+    });
+}
+
+#[test]
+fn report_lookups_and_shared_reads_that_are_refused_at_the_connection_limit() {
+    let config = GatewayConfig { max_connection_count: 1, ..GatewayConfig::default() };
+    run_test_with_config(config, async |server| {
+        let client = server.create_http2_client().await;
+        client.create_stream("s", &[TEXT], "").await;
+        for (line, name) in [
+            ("HEAD /v1/stream/a?incarnation=true", Some("a")),
+            ("HEAD /v1/stream/b", Some("b")),
+            ("POST /v1/read?live=sse", None),
+        ] {
+            let request = format!("{line} HTTP/1.1\r\nhost: test\r\ncontent-length: 0\r\n\r\n");
+            let response = read_until_closed(server.send_raw(&request).await).await;
+            assert!(response.starts_with("HTTP/1.1 503"), "{line} got {response}");
+            wait_until(|| {
+                name.map_or(server.has_report_of_unknown_streams(), |name| {
+                    server.is_reported_as_delayed(name)
+                })
+            })
+            .await;
+        }
+    });
+}
+
+#[test]
+fn report_refused_read_until_its_retry_after() {
+    run_test(async |server| {
+        let client = server.create_memory_client();
+        server.refusal.set(Some(tailwater_types::Unavailability::StorageUnavailable));
+        pause();
+        // The delay grows with the age of the backlog.
+        for _ in 0..150 {
+            join_all((0..60).map(|_| client.send_get("other"))).await;
+            sleep(Duration::from_millis(200)).await;
+        }
+        let reply = client.send_get("s").await;
+        let delay_seconds: u64 = reply.get_header("retry-after").unwrap().parse().unwrap();
+        assert!(delay_seconds >= 10, "Retry-After is {delay_seconds}");
+        // A report holds the timers for 4 s.
+        sleep(Duration::from_millis(1500 * delay_seconds - 4000)).await;
+        server.clear_delay_reports();
+        sleep(Duration::from_secs(4)).await;
+        assert!(server.is_reported_as_delayed("s"), "the stream can expire within {delay_seconds} s");
+        sleep(Duration::from_secs(4)).await;
+        server.clear_delay_reports();
+        sleep(Duration::from_secs(4)).await;
+        assert!(!server.is_reported_as_delayed("s"), "the reports have not ended");
     });
 }
 

@@ -56,6 +56,10 @@ impl TestServer {
         self.hooks.borrow().delay_reports.iter().flatten().any(|delayed_name| delayed_name.as_str() == name)
     }
 
+    pub fn clear_delay_reports(&self) {
+        self.hooks.borrow_mut().delay_reports.clear();
+    }
+
     pub fn has_report_of_unknown_streams(&self) -> bool {
         self.hooks.borrow().delay_reports.iter().any(Vec::is_empty)
     }
@@ -164,6 +168,7 @@ async fn run_leader(
     poll_fn(|context| {
         router.set_waker(context.waker().clone());
         while ticks.poll_tick(context).is_ready() {
+            router.update_unnamed_waits(start.elapsed());
             router.handle_tick(start.elapsed());
         }
         let mut messages = Vec::new();

@@ -127,6 +127,15 @@ impl FailureDetector {
         self.peers.get(&node).filter(|peer| peer.up_since.is_some())
     }
 
+    /// Visits the cluster's members and this shard's replication peers, some of them twice.
+    pub(crate) fn iter_members(&self) -> impl Iterator<Item = NodeId> {
+        self.zones.keys().chain(self.get_replication_peers()).copied()
+    }
+
+    pub(crate) fn is_member(&self, node: NodeId) -> bool {
+        self.zones.contains_key(&node) || self.get_replication_peers().contains(&node)
+    }
+
     fn is_known(&self, node: NodeId) -> bool {
         self.peers.contains_key(&node)
     }

@@ -535,6 +535,79 @@ fn fire_unreported_timer_once_congested_node_answers_or_times_out() {
     assert!(has_fired(&mut cluster, Timer::WriterTimeout));
 }
 
+/// Returns a cluster of the newest version in which `timer` has just started.
+fn start_timer_with_probes(timer: Timer) -> TestCluster {
+    let mut cluster = start_timer(timer);
+    cluster.activate_newest_version();
+    cluster
+}
+
+/// Node 2 is never silent, as when its heartbeats use another connection than its reports.
+#[test]
+fn keep_timer_until_first_report_of_suddenly_congested_node_arrives() {
+    for timer in [Timer::Ttl, Timer::WriterTimeout] {
+        for (phase_ms, delay_seconds) in [(0, 4), (140, 14), (280, 24), (420, 4)] {
+            let mut cluster = start_timer_with_probes(timer);
+            cluster.advance_time(Duration::from_millis(phase_ms));
+            cluster.append_bytes(1, 0, 1);
+            cluster.advance_time(TIMEOUT - Duration::from_millis(400));
+            cluster.delay_packets(|packet| packet.source == 2 && packet.message.is_urgent());
+            report_delay(&mut cluster, "stream", true);
+            cluster.advance_time(Duration::from_secs(delay_seconds));
+            assert!(!has_fired(&mut cluster, timer), "{timer:?} has fired before the report");
+            cluster.heal_network();
+            cluster.advance_time(Duration::from_secs(3));
+            assert!(!has_fired(&mut cluster, timer), "{timer:?} has fired despite the report");
+            cluster.advance_time(Duration::from_secs(6));
+            assert!(has_fired(&mut cluster, timer), "{timer:?} has stopped");
+        }
+    }
+}
+
+#[test]
+fn fire_timer_on_time_beside_responsive_nodes() {
+    let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
+    cluster.advance_time(TIMEOUT + Duration::from_millis(200));
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout));
+}
+
+#[test]
+fn await_silent_node_until_the_timeout_unless_its_process_has_ended() {
+    for (reset_delay_ms, hold_seconds) in [(0, 0), (3_000, 24)] {
+        let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
+        cluster.advance_time(TIMEOUT - Duration::from_secs(1));
+        cluster.isolate_node(3);
+        cluster.advance_time(Duration::from_millis(reset_delay_ms));
+        let now = cluster.now;
+        cluster[1].shard.handle_link_reset(tailwater_types::NodeId(3), now);
+        cluster.advance_time(Duration::from_secs(hold_seconds) - Duration::from_millis(reset_delay_ms));
+        assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "reset_delay_ms={reset_delay_ms}");
+        cluster.advance_time(Duration::from_secs(5));
+        assert!(has_fired(&mut cluster, Timer::WriterTimeout), "reset_delay_ms={reset_delay_ms}");
+    }
+}
+
+#[test]
+fn await_node_that_sends_again_after_a_link_reset() {
+    let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
+    cluster.advance_time(TIMEOUT - Duration::from_secs(1));
+    cluster.delay_packets(|packet| packet.source == 2 && packet.message.is_urgent());
+    let now = cluster.now;
+    cluster[1].shard.handle_link_reset(tailwater_types::NodeId(2), now);
+    cluster.advance_time(Duration::from_secs(10));
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout));
+}
+
+#[test]
+fn send_no_probe_without_a_short_timer() {
+    let mut cluster = start_timer_with_probes(Timer::Retention);
+    cluster.drop_packets(|packet| {
+        assert!(!matches!(packet.message, Message::DelayProbe(_)), "node {} has probed", packet.source);
+        false
+    });
+    cluster.advance_time(Duration::from_secs(2));
+}
+
 #[test]
 fn fire_timer_beside_node_that_reports_but_receives_no_probe() {
     let mut cluster = start_timer_beside_congested_node(Timer::WriterTimeout);
@@ -892,13 +965,65 @@ fn fire_timer_while_the_link_of_one_follower_stays_congested() {
 /// Expected to fail. See journal/bugs/unnamed-delays-stop-timers.md.
 #[test]
 #[should_panic(expected = "the timer has stopped")]
-fn fire_timer_while_batches_of_unknown_streams_wait() {
+fn fire_timer_while_batches_of_unknown_streams_are_refused() {
     let mut cluster = start_timer(Timer::WriterTimeout);
     for _ in 0..TIMEOUT_SECONDS {
         cluster.send_message(2, 1, build_unnamed_report());
         cluster.advance_time(Duration::from_secs(2));
     }
     assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
+}
+
+/// Advances the time by `duration`, while the oldest unnamed wait of `node` has the age that `compute_wait` returns.
+fn run_unnamed_waits(
+    cluster: &mut TestCluster,
+    node: u32,
+    duration: Duration,
+    compute_wait: impl Fn(Duration) -> Duration,
+) {
+    let start_time = cluster.now;
+    while let now = cluster.now
+        && now < start_time + duration
+    {
+        cluster[node].shard.set_unnamed_wait_start(Some(now - compute_wait(now - start_time)));
+        if (now - start_time).as_millis().is_multiple_of(2_000) {
+            cluster[1].shard.handle_unnamed_wait(tailwater_types::NodeId(node), now);
+        }
+        cluster.advance_time(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn fire_timer_while_batches_of_unknown_streams_wait() {
+    // A wait above 8 s also slows the service clock.
+    for (node, wait_seconds, max_delay_seconds) in [(1, 5, 6), (2, 5, 6), (2, 19, 45)] {
+        let (mut cluster, wait) =
+            (start_timer_with_probes(Timer::WriterTimeout), Duration::from_secs(wait_seconds));
+        run_unnamed_waits(&mut cluster, node, TIMEOUT + wait - Duration::from_millis(100), |time| {
+            time.min(wait)
+        });
+        assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "early beside {wait:?} on node {node}");
+        run_unnamed_waits(&mut cluster, node, Duration::from_secs(max_delay_seconds) - wait, |_| wait);
+        assert!(has_fired(&mut cluster, Timer::WriterTimeout), "late beside {wait:?} on node {node}");
+    }
+}
+
+#[test]
+fn renew_timer_after_an_unnamed_wait_that_began_before_its_deadline() {
+    for (timer, node) in [(Timer::Ttl, 1), (Timer::Ttl, 2), (Timer::WriterTimeout, 2)] {
+        let mut cluster = start_timer_with_probes(timer);
+        cluster.advance_time(TIMEOUT - Duration::from_millis(100));
+        run_unnamed_waits(&mut cluster, node, Duration::from_secs(40), |time| {
+            time + Duration::from_millis(300)
+        });
+        assert!(!has_fired(&mut cluster, timer), "{timer:?} has fired during the wait on node {node}");
+        cluster.append_bytes(1, 0, 1);
+        cluster[node].shard.set_unnamed_wait_start(None);
+        cluster.advance_time(TIMEOUT - Duration::from_millis(100));
+        assert!(!has_fired(&mut cluster, timer), "{timer:?} has fired after the wait on node {node}");
+        cluster.advance_time(Duration::from_secs(4));
+        assert!(has_fired(&mut cluster, timer), "{timer:?} has stopped after the wait on node {node}");
+    }
 }
 
 #[test]
@@ -957,11 +1082,9 @@ fn await_reports_after_a_spike_that_spans_the_deadline() {
     }
 }
 
-/// Expected to fail. See journal/bugs/delay-spikes-stop-timers.md.
 #[test]
-#[should_panic(expected = "the timer has stopped")]
 fn fire_timer_while_heartbeats_of_one_follower_wait_behind_a_backlog() {
-    let mut cluster = start_timer(Timer::WriterTimeout);
+    let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
     for _ in 0..TIMEOUT_SECONDS {
         cluster.delay_packets(|packet| packet.source == 3);
         for _ in 0..20 {

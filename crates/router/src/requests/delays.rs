@@ -3,16 +3,18 @@
 //!
 //! Reports overtake the requests on a congested link, so their own bandwidth is bounded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tailwater_types::{GroupId, Message, Request, StreamName};
+use tailwater_types::{ClusterVersion, GroupId, Message, Request, StreamName};
 
 use super::{Entry, Requests, State};
 use crate::RouterHandle;
 use crate::config::Millis;
+use crate::unnamed_waits::UnnamedWaits;
 
-const REPORT_INTERVAL: Millis = 250;
+const REPORT_INTERVAL: Millis = 100;
 /// A stream is reported once in this time. A report protects it for twice as long.
 const REPETITION_INTERVAL: Millis = 2_000;
 /// A shorter wait for a leader, for credit or for a reply is not reported.
@@ -37,7 +39,13 @@ enum ReportState {
 pub(super) struct DelayedStreams {
     states: FxHashMap<DelayKey, ReportState>,
     name_bytes: usize,
-    has_unknown_streams: bool,
+    /// The refused requests whose clients were told to wait, and until when they are reported.
+    awaited_retries: FxHashMap<DelayKey, Millis>,
+    awaited_name_bytes: usize,
+    /// All groups are reported without names until after this time.
+    unknown_refusal_end: Option<Millis>,
+    unnamed_waits: UnnamedWaits,
+    next_announcement_time: Millis,
     next_report_time: Millis,
     next_repetition_time: Millis,
 }
@@ -72,12 +80,33 @@ impl DelayedStreams {
         }
     }
 
+    fn add_awaited_retry(&mut self, key: DelayKey, retry_time: Millis) {
+        let byte_count = count_name_bytes(&key);
+        match self.awaited_retries.get_mut(&key) {
+            Some(time) => *time = retry_time.max(*time),
+            None if self.awaited_name_bytes + byte_count > MAX_NAME_BYTES => {
+                self.add_awaited_retry((key.0, key.1, None), retry_time)
+            }
+            None => {
+                self.awaited_name_bytes += byte_count;
+                self.awaited_retries.insert(key, retry_time);
+            }
+        }
+    }
+
     /// Makes the next report repeat the streams that are still delayed, because the last one may have been lost.
     pub(super) fn request_repetition(&mut self) {
         self.next_repetition_time = self.next_repetition_time.min(self.next_report_time + REPORT_INTERVAL);
+        self.next_announcement_time = self.next_announcement_time.min(self.next_repetition_time);
     }
 
-    fn begin_interval(&mut self) {
+    fn begin_interval(&mut self, now: Millis) {
+        let mut retries = std::mem::take(&mut self.awaited_retries);
+        retries.keys().for_each(|key| self.add_key(key.clone()));
+        retries.retain(|_, retry_time| *retry_time > now);
+        retries.shrink_to_fit();
+        self.awaited_name_bytes = retries.keys().map(count_name_bytes).sum();
+        self.awaited_retries = retries;
         self.states.retain(|_, state| std::mem::replace(state, ReportState::Due) != ReportState::Sent);
         self.states.shrink_to_fit();
         self.name_bytes = self.states.keys().map(count_name_bytes).sum();
@@ -111,9 +140,25 @@ impl RouterHandle {
         self.update_router(|router| router.requests.record_refusal(name, is_write));
     }
 
-    /// Like [`Self::record_refusal`], for writes whose names have not arrived.
-    pub fn record_unknown_refusal(&self) {
-        self.update_router(|router| router.requests.delayed_streams.has_unknown_streams = true);
+    /// Records a refusal whose client retries within `retry_delay`. `stream` is as in [`Self::record_delay`], or `None`
+    /// if it is unknown.
+    pub fn record_awaited_retry(&self, stream: Option<(&StreamName, bool)>, retry_delay: Duration) {
+        self.update_router(|router| {
+            let requests = &mut router.requests;
+            // The last report covers the rest.
+            let retry_time =
+                requests.now + (retry_delay.as_millis() as Millis).saturating_sub(REPETITION_INTERVAL);
+            let Some((name, is_write)) = stream else {
+                let end_time = &mut requests.delayed_streams.unknown_refusal_end;
+                return *end_time = Some(retry_time).max(*end_time);
+            };
+            requests.record_refusal(name, is_write);
+            if retry_time > requests.now
+                && let Ok(group) = requests.get_group(name)
+            {
+                requests.delayed_streams.add_awaited_retry((group, is_write, Some(name.clone())), retry_time);
+            }
+        });
     }
 }
 
@@ -128,7 +173,27 @@ impl Requests {
         self.now >= self.delayed_streams.next_report_time
     }
 
+    pub fn get_unnamed_waits(&mut self) -> &mut UnnamedWaits {
+        &mut self.delayed_streams.unnamed_waits
+    }
+
+    /// Makes all leaders probe this node, and so learn the age of its unnamed waits.
+    fn announce_unnamed_wait(&mut self) {
+        let streams = &mut self.delayed_streams;
+        if self.cluster_version < ClusterVersion::RELEASE_0_4_REPAIRS {
+            streams.unknown_refusal_end = streams.unknown_refusal_end.max(Some(self.now));
+        } else if self.now >= streams.next_announcement_time {
+            streams.next_announcement_time = self.now + REPETITION_INTERVAL;
+            let nodes: BTreeSet<_> =
+                self.routes.iter().flat_map(|route| route.replicas.iter().chain(&route.leader)).collect();
+            self.outgoing.extend(nodes.into_iter().map(|&node| (node, Message::UnnamedWait(()))));
+        }
+    }
+
     pub fn report_delays(&mut self) {
+        if self.delayed_streams.unnamed_waits.find_start_time().is_some() {
+            self.announce_unnamed_wait();
+        }
         let streams = &mut self.delayed_streams;
         streams.next_report_time = self.now + REPORT_INTERVAL;
         for (_, entry) in &self.entries {
@@ -138,13 +203,14 @@ impl Requests {
                 streams.add_request(entry);
             }
         }
-        if std::mem::take(&mut streams.has_unknown_streams) {
+        if streams.unknown_refusal_end.is_some() {
+            streams.unknown_refusal_end.take_if(|end_time| *end_time <= self.now);
             (0..self.config.partitioning.group_count)
                 .for_each(|id| streams.add_key((GroupId(id), true, None)));
         }
         if self.now >= streams.next_repetition_time {
             streams.next_repetition_time = self.now + REPETITION_INTERVAL;
-            streams.begin_interval();
+            streams.begin_interval(self.now);
         }
         for ((group, is_write), names) in streams.take_due_names() {
             let route = &self.routes[group.0 as usize];

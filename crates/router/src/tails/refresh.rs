@@ -57,19 +57,24 @@ impl Tails {
         self.refresh_queue.push_refresh(subscription.get_stream_key(), priority, self.now);
     }
 
-    /// Reports the renewals that wait in the queue, so that their streams do not expire, and prevents starvation.
+    /// Reports the longest wait of a renewal, so that no stream expires in the queue, and prevents starvation. Renewals
+    /// wait only if they are too many to name.
     pub fn check_waiting_refreshes(&mut self, requests: &mut Requests) {
+        let mut max_wait = 0;
         for (stream, entry_time) in
             self.refresh_queue.list_delayed_streams(self.now.saturating_sub(MIN_REPORTED_WAIT))
         {
-            if let Some(subscription) = self.find_subscription(stream).map(|slot| &self.subscriptions[slot])
+            let wait = self.now - entry_time;
+            if wait > max_wait
+                && let Some(subscription) = self.find_subscription(stream).map(|slot| &self.subscriptions[slot])
                 && let Expiry::IdleSeconds(ttl_seconds) = subscription.info.expiry
-                // Thousands of reports pause all timers of their groups, so a stream with time left gets none.
-                && self.now - entry_time >= ttl_seconds.saturating_mul(1000) / 3
+                // The wait delays all timers, so that of a stream with time left does not count.
+                && wait >= ttl_seconds.saturating_mul(1000) / 3
             {
-                requests.record_refusal(&subscription.name, false);
+                max_wait = wait;
             }
         }
+        requests.get_unnamed_waits().record_wait(max_wait);
         self.refresh_queue.promote_delayed_refreshes(self.now);
     }
 

@@ -7,8 +7,8 @@ use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tailwater_types::{
-    ClientId, Expiry, GroupId, NodeId, ReadRequest, ReadResult, ReadStart, RequestClass, RequestContext,
-    StreamName, TailEvent,
+    ClientId, GroupId, NodeId, ReadRequest, ReadResult, ReadStart, RequestClass, RequestContext, StreamName,
+    TailEvent,
 };
 
 use super::join::resolve_start;
@@ -21,15 +21,13 @@ use crate::requests::{Attempt, Owner, Requests};
 const MAX_READ_COUNT: usize = 4096;
 /// A subscription outlives its last watch by one to two of these intervals, so that the reader's tail takes it over.
 const SWEEP_INTERVAL: Millis = 1_000;
-/// A shorter `Stream-TTL` could fire while its reader waits, is refused, and waits again.
-const MIN_WAITING_TTL_SECONDS: u64 = 120;
 /// All watches together get one client's share of the queues for reads.
 const CLIENT_ID: ClientId = ClientId(u64::MAX);
 
 /// How [`crate::RouterHandle::watch_stream`] ends.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WatchOutcome {
-    /// A tail at the start position would have bytes, would end, or must soon renew `Stream-TTL`.
+    /// A tail at the start position would have bytes, or would end.
     Ready,
     /// The stream does not exist.
     Rejected,
@@ -132,9 +130,7 @@ impl Tails {
         let watched = (self.watches.streams.entry(stream))
             .or_insert_with(|| WatchedStream { node: attempt.node, senders: SmallVec::new() });
         watched.node = attempt.node;
-        let can_expire = matches!(info.expiry, Expiry::IdleSeconds(..MIN_WAITING_TTL_SECONDS));
-        if can_expire || info.close_reason.is_some() || resolve_start(start, &info) != Some(info.tail_offset)
-        {
+        if info.close_reason.is_some() || resolve_start(start, &info) != Some(info.tail_offset) {
             _ = sender.send(WatchOutcome::Ready);
         } else if self.attachments.is_superseded(stream, attempt) {
             _ = sender.send(WatchOutcome::Lost);

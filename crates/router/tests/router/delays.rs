@@ -1,5 +1,7 @@
 //! Leaders learn of the requests that a router holds or refuses.
 
+use std::time::Duration;
+
 use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_types::{Operation, ReadStart, Reply, Term, Unavailability};
 
@@ -46,7 +48,7 @@ fn report_unanswered_append_but_no_check_of_a_timer() {
 fn report_unknown_streams_to_every_group_until_after_the_last_refusal() {
     let mut harness = Harness::with_config(3, 400_000, 1);
     for _ in 0..2 {
-        harness.router.record_unknown_refusal();
+        harness.router.record_awaited_retry(None, Duration::ZERO);
         harness.advance_time(500);
         assert_eq!(harness.delay_reports.len(), 3 * NODES.len());
     }
@@ -128,4 +130,45 @@ fn repeat_reports_every_two_seconds_within_a_bounded_size() {
             "{name_counts:?}"
         );
     }
+}
+
+#[test]
+fn repeat_report_of_refusal_until_the_retry_of_its_client() {
+    for name in [Some(build_name("a")), None] {
+        let mut harness = Harness::new();
+        harness.router.record_awaited_retry(name.as_ref().map(|name| (name, false)), Duration::from_secs(20));
+        for interval in 0..15 {
+            harness.advance_time(2_000);
+            let reports = std::mem::take(&mut harness.delay_reports);
+            let expected_report = (NODES[0], Vec::from_iter(name.clone()));
+            assert!(
+                interval >= 10 || reports.contains(&expected_report),
+                "{reports:?} in interval {interval}"
+            );
+            assert!(interval < 12 || reports.is_empty(), "{reports:?} in interval {interval}");
+        }
+    }
+}
+
+#[test]
+fn follow_the_oldest_unnamed_wait_until_after_its_end() {
+    let mut harness = Harness::new();
+    let find_start_ms =
+        |harness: &Harness| harness.router.update_unnamed_waits(harness.now).map(|time| time.as_millis());
+    let start_ms = harness.now.as_millis();
+    assert_eq!(find_start_ms(&harness), None);
+    let first_wait = harness.router.begin_unnamed_wait();
+    harness.advance_time(200);
+    assert_eq!(find_start_ms(&harness), None);
+    let second_wait = harness.router.begin_unnamed_wait();
+    harness.advance_time(800);
+    drop(first_wait);
+    harness.advance_time(2_000);
+    drop((second_wait, harness.router.begin_unnamed_wait()));
+    for expected_start_ms in [Some(start_ms), Some(start_ms + 200), None] {
+        harness.advance_time(1_500);
+        assert_eq!(find_start_ms(&harness), expected_start_ms);
+    }
+    // A leader of an earlier cluster version knows no unnamed waits.
+    assert!(harness.delay_reports.contains(&(NODES[0], Vec::new())));
 }

@@ -137,7 +137,7 @@ impl Harness {
                 self.delay_reports.push((node, names));
             } else if let Message::Cancel(attempt) = message {
                 self.cancelled_ids.push(attempt.request_id);
-            } else {
+            } else if message != Message::UnnamedWait(()) {
                 self.messages.push((node, message));
             }
         }
@@ -147,6 +147,7 @@ impl Harness {
         let end_time = self.now + Duration::from_millis(milliseconds);
         while self.now < end_time {
             self.now += TICK_INTERVAL;
+            self.router.update_unnamed_waits(self.now);
             self.router.handle_tick(self.now);
             self.flush_router();
         }

@@ -357,13 +357,18 @@ fn report_no_queued_renewal_within_a_third_of_its_ttl() {
     assert!(harness.delay_reports.is_empty(), "the reports would pause the timers of other streams");
 }
 
-/// Expected to fail. See journal/bugs/queued-renewals-pause-all-timers.md.
 #[test]
-#[should_panic(expected = "a report without names pauses all timers")]
 fn pause_no_other_timers_beside_excess_renewals() {
     let mut harness = Harness::new();
+    let cluster_version = tailwater_types::ClusterVersion::RELEASE_0_4_REPAIRS;
+    harness.router.set_feed_limits(tailwater_router::FeedLimits { cluster_version, ..Default::default() });
     let _tails = open_tails_with_excess_renewals(&mut harness, 1);
+    let start_time = harness.now;
     answer_refreshes(&mut harness, 1, 50);
+    let wait_start = harness.router.update_unnamed_waits(harness.now).expect("the renewals hold the timers");
+    assert!((wait_start - start_time).as_secs() < 1, "the hold begins at {wait_start:?}, after the TTL");
+    answer_refreshes(&mut harness, 1, 250);
+    assert!(harness.router.update_unnamed_waits(harness.now) > Some(wait_start), "the timers have stopped");
     assert!(
         !harness.delay_reports.iter().any(|(_, names)| names.is_empty()),
         "a report without names pauses all timers"

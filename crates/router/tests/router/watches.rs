@@ -8,11 +8,7 @@ use crate::harness::*;
 const TAIL_OFFSET: StreamOffset = StreamOffset(5);
 
 fn build_page() -> Reply {
-    build_page_with_ttl(120)
-}
-
-fn build_page_with_ttl(ttl_seconds: u64) -> Reply {
-    let info = StreamInfo { expiry: Expiry::IdleSeconds(ttl_seconds), ..build_info(1, TAIL_OFFSET) };
+    let info = StreamInfo { expiry: Expiry::IdleSeconds(5), ..build_info(1, TAIL_OFFSET) };
     Reply::Read(Ok(ReadPage { info, offset: TAIL_OFFSET, data: Bytes::new() }))
 }
 
@@ -40,14 +36,6 @@ fn report_bytes_that_precede_the_watch() {
     assert_eq!(watch.poll_output(), Some(WatchOutcome::Ready));
     harness.advance_time(3000);
     assert!(matches!(harness.take_messages()[..], [(_, Message::Unsubscribe { .. })]));
-}
-
-#[test]
-fn report_an_idle_stream_whose_ttl_could_fire_during_the_wait() {
-    let mut harness = Harness::new();
-    let (mut watch, request) = begin_watch(&mut harness, TAIL_OFFSET);
-    harness.send_reply(&request, build_page_with_ttl(5));
-    assert_eq!(watch.poll_output(), Some(WatchOutcome::Ready));
 }
 
 #[test]

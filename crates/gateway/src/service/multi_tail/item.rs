@@ -135,7 +135,8 @@ impl Item {
         };
         let chunk = match ready!(reader.poll_item(max_bytes, false, context)) {
             TailItem::Draining => return Poll::Ready(Ok(ItemProgress::Draining)),
-            item => extract_chunk(item, reader.get_tail())?,
+            item => extract_chunk(item, reader.get_tail())
+                .map_err(|problem| problem.set_renewed_stream(Some((reader.get_tail().get_name(), false))))?,
         };
         let (reservation, previous_length) = (&mut self.reservation, output.len());
         let try_reserve = |held_bytes: usize| {
@@ -196,8 +197,6 @@ async fn open_reader(
     };
     let report_delay = || router.record_delay(&name, false);
     let result = report_delays(deadline.limit_read(start_read(client, open_tail)), report_delay).await;
-    if result.as_ref().is_err_and(|problem| problem.get_status() >= 500) {
-        report_delay();
-    }
-    Ok(TailReader::new(result?, *client_id, client.clone(), None))
+    let tail = result.map_err(|problem| problem.set_renewed_stream(Some((name, false))))?;
+    Ok(TailReader::new(tail, *client_id, client.clone(), None))
 }

@@ -78,8 +78,11 @@ impl RequestDispatcher {
                 requests.iter().map(|_| service.permits.reserve_tail_bytes(subject_id, TAIL_BYTES)).collect();
             Ok((reservations?, service.permits.reserve_tail_bytes(subject_id, requests.len() * SLOT_BYTES)?))
         };
-        let (reservations, slot_reservation) = reserve_memory().inspect_err(|_: &Problem| {
-            requests.iter().flatten().for_each(|(name, _)| service.router.record_delay(name, false))
+        let (reservations, slot_reservation) = reserve_memory().inspect_err(|problem: &Problem| {
+            requests
+                .iter()
+                .flatten()
+                .for_each(|(name, _)| service.report_refusal(Some((name, false)), problem))
         })?;
         client.record_concurrent_request();
         let shared = Rc::new(ItemContext {
@@ -211,8 +214,9 @@ impl MultiTailStream {
             Poll::Ready(Ok(ItemProgress::Draining)) => self.is_ended = true,
             Poll::Ready(Err(problem)) => {
                 let dispatcher = &self.shared.dispatcher;
+                let problem = dispatcher.service.delay_read_retry(problem);
                 dispatcher.count_problem(&problem);
-                write_problem_event(index, dispatcher.service.delay_read_retry(problem), output);
+                write_problem_event(index, problem, output);
             }
         }
         self.slots[index].item = None;

@@ -2,7 +2,7 @@ use std::cell::RefCell;
 
 use futures::future::join_all;
 use tailwater_access::{Action, KeySet, Scope, Selector, SharedKeys, TokenIssuer};
-use tailwater_router::{RouterConfig, RouterHandle, TICK_INTERVAL};
+use tailwater_router::{FeedLimits, RouterConfig, RouterHandle, TICK_INTERVAL};
 use tailwater_types::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::{LocalSet, spawn_local};
@@ -36,6 +36,13 @@ fn create_issuer() -> TokenIssuer {
     TokenIssuer::parse(&TokenIssuer::generate_key()).unwrap()
 }
 
+fn create_dispatcher_with_issuer() -> (Rc<RequestDispatcher>, TokenIssuer) {
+    let (issuer, mut config) = (create_issuer(), GatewayConfig::default());
+    let keys = serde_json::json!({ "keys": [issuer.build_public_key()] }).to_string();
+    config.access.keys = Some(SharedKeys::new(KeySet::parse(keys.as_bytes()).unwrap()));
+    (create_dispatcher(config), issuer)
+}
+
 fn sign_token(issuer: &TokenIssuer, name: &str) -> String {
     let scope = Scope { selector: Selector::Stream(name.into()), actions: vec![Action::Read] };
     issuer.sign_token("user", &scope, u32::MAX.into())
@@ -52,10 +59,8 @@ struct TestGateway {
 impl TestGateway {
     /// Returns after the verification of one valid token.
     async fn start() -> Self {
-        let (issuer, mut config) = (create_issuer(), GatewayConfig::default());
-        let keys = serde_json::json!({ "keys": [issuer.build_public_key()] }).to_string();
-        config.access.keys = Some(SharedKeys::new(KeySet::parse(keys.as_bytes()).unwrap()));
-        let gateway = Self { dispatcher: create_dispatcher(config), issuer, read_names: Rc::default() };
+        let (dispatcher, issuer) = create_dispatcher_with_issuer();
+        let gateway = Self { dispatcher, issuer, read_names: Rc::default() };
         spawn_local(run_leader(gateway.dispatcher.service.router.clone(), gateway.read_names.clone()));
         spawn_local(gateway.dispatcher.service.worker.scheduler.clone().run_slices());
         gateway.queue_tail(&sign_token(&gateway.issuer, "idle"), "idle").await.0.unwrap();
@@ -118,6 +123,18 @@ async fn run_leader(router: RouterHandle, read_names: Rc<RefCell<Vec<StreamName>
         }
         sleep(TICK_INTERVAL).await;
     }
+}
+
+fn open_connection(dispatcher: &Rc<RequestDispatcher>) -> tokio::io::DuplexStream {
+    let (client_socket, socket) = tokio::io::duplex(1 << 16);
+    let mut connection = Connection::new(socket, dispatcher.clone(), false);
+    let worker = dispatcher.service.worker.clone();
+    let mut buffers = SharedBuffers::new(&worker);
+    spawn_local(std::future::poll_fn(move |context| {
+        let options = TurnOptions { idle_tick_limit: None, is_draining: false };
+        connection.run_turn(context, &mut buffers, &worker, options)
+    }));
+    client_socket
 }
 
 async fn run_test(test: impl AsyncFnOnce(&TestGateway)) {
@@ -226,14 +243,7 @@ async fn keep_the_priority_of_a_connection_beside_a_flood_of_forged_tokens() {
 async fn watch_each_stream_of_a_multi_tail_request_whose_body_arrives_late() {
     run_test(async |gateway| {
         let _turn = gateway.block_ordinary_queue().await;
-        let (mut client_socket, socket) = tokio::io::duplex(1 << 16);
-        let mut connection = Connection::new(socket, gateway.dispatcher.clone(), false);
-        let worker = gateway.dispatcher.service.worker.clone();
-        let mut buffers = SharedBuffers::new(&worker);
-        spawn_local(std::future::poll_fn(move |context| {
-            let options = TurnOptions { idle_tick_limit: None, is_draining: false };
-            connection.run_turn(context, &mut buffers, &worker, options)
-        }));
+        let mut client_socket = open_connection(&gateway.dispatcher);
         let body =
             ["idle", "active"].map(|name| format!(r#"{{"stream":"{name}","offset":"-1"}}"#)).join("\n");
         let (token, length) = (sign_token(&gateway.issuer, "active"), body.len());
@@ -249,6 +259,86 @@ async fn watch_each_stream_of_a_multi_tail_request_whose_body_arrives_late() {
         assert_eq!(&status_line, b"HTTP/1.1 200");
     })
     .await;
+}
+
+const RENEWING_REQUESTS: [(&str, &str, TokenUse, Option<&str>); 5] = [
+    ("GET", "/v1/stream/idle?offset=-1&live=sse", TokenUse::Tail, Some("idle")),
+    ("GET", "/v1/stream/idle?offset=-1", TokenUse::Read, Some("idle")),
+    ("POST", "/v1/stream/idle?", TokenUse::Write, Some("idle")),
+    ("POST", "/v1/batch?", TokenUse::Write, None),
+    ("POST", "/v1/read?live=sse", TokenUse::Tail, None),
+];
+
+/// Sends a request with a valid new token, which the blocked queue for `token_use` refuses. Returns the time of the
+/// refusal, and for each tick its time, the start of the oldest unnamed wait and the router's messages.
+async fn run_refused_request(
+    (method, target, token_use): (&str, &str, TokenUse),
+    is_flooded: bool,
+) -> (Duration, Vec<(Duration, Option<Duration>, Vec<Message>)>) {
+    let (dispatcher, issuer) = create_dispatcher_with_issuer();
+    let StreamService { router, worker, token_queues, .. } = &dispatcher.service;
+    router.set_feed_limits(FeedLimits {
+        cluster_version: VersionRange::SUPPORTED.newest,
+        ..Default::default()
+    });
+    spawn_local(worker.scheduler.clone().run_slices());
+    if is_flooded {
+        let (token, client) = (sign_token(&create_issuer(), "idle"), Client::new(worker.clone()));
+        dispatcher.queue_token(token.as_bytes(), &client, token_use, 0).unwrap().result.await.0.unwrap_err();
+    }
+    let _turn = token_queues.get_queue(token_use).turn.acquire_permit(ClientId(0)).await;
+    let mut socket = open_connection(&dispatcher);
+    let token = sign_token(&issuer, "idle");
+    let head = format!(
+        "{method} {target}&token={token} HTTP/1.1\r\nhost: a\r\ncontent-type: text/plain\r\ncontent-length: 0\r\n\r\n"
+    );
+    socket.write_all(head.as_bytes()).await.unwrap();
+    let (start_time, mut ticks) = (Instant::now(), Vec::new());
+    let response = spawn_local(async move {
+        let mut status_line = [0; 12];
+        socket.read_exact(&mut status_line).await.unwrap();
+        assert_eq!(&status_line, b"HTTP/1.1 503");
+        start_time.elapsed()
+    });
+    while let now = start_time.elapsed()
+        && now < 120 * SECOND
+    {
+        let (wait_start, mut messages) = (router.update_unnamed_waits(now), Vec::new());
+        router.handle_tick(now);
+        router.flush_output(&mut messages);
+        ticks.push((now, wait_start, messages.into_iter().map(|(_, message)| message).collect()));
+        sleep(TICK_INTERVAL).await;
+    }
+    (response.await.unwrap(), ticks)
+}
+
+#[tokio::test(start_paused = true)]
+async fn hold_timers_while_a_token_waits_and_report_its_refusal_unless_most_are_forged() {
+    for (method, target, token_use, name) in RENEWING_REQUESTS {
+        for is_flooded in [false, true] {
+            let request = run_refused_request((method, target, token_use), is_flooded);
+            let (refusal_time, ticks) = LocalSet::new().run_until(request).await;
+            let (mut reports, mut announcement_count) = (Vec::new(), 0);
+            for (time, wait_start, messages) in ticks {
+                if (SECOND / 3..refusal_time + SECOND).contains(&time) {
+                    assert_eq!(wait_start, Some(Duration::ZERO), "{method} {target} after {time:?}");
+                } else if time > refusal_time + 5 * SECOND {
+                    assert_eq!(wait_start, None, "{method} {target} after {time:?}");
+                }
+                for message in messages {
+                    match message {
+                        Message::DelayedRequests { names, .. } => reports.push(names),
+                        Message::UnnamedWait(()) => announcement_count += 1,
+                        _ => {}
+                    }
+                }
+            }
+            assert!(announcement_count > 0, "{method} {target}");
+            reports.dedup();
+            let names = Vec::from_iter(name.map(|name| StreamName::parse(name).unwrap()));
+            assert_eq!(reports, Vec::from_iter((!is_flooded).then_some(names)), "{method} {target}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
