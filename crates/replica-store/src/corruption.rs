@@ -1,7 +1,7 @@
 //! Finds and records corrupt fragments.
 //!
 //! Corruption never changes saved state: the fragment stays until a snapshot replaces its keyspace or
-//! its segment is trimmed. Corruption in an uploaded segment needs no repair, since reads use the object.
+//! its segment is trimmed. An I/O error counts only until the fragment is read intact. Corruption in an uploaded segment needs no repair, since reads use the object.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use tailwater_types::{Bytes, GroupId, SegmentId, codec};
 
 use crate::hot_files::{HotFiles, get_file_path};
 use crate::layout::{
-    FragmentId, FragmentRecord, KeyspaceId, MachineRecord, Table, get_fragment_range, get_successor,
+    FileId, FragmentId, FragmentRecord, KeyspaceId, MachineRecord, Table, get_fragment_range, get_successor,
 };
 use crate::transaction::visit_rows_until;
 use crate::{ReplicaStore, StoreError};
@@ -25,9 +25,18 @@ pub(crate) type CorruptSegments = Mutex<BTreeMap<KeyspaceId, ReadFailures>>;
 #[derive(Default)]
 pub(crate) struct ReadFailures {
     /// The segments with an unreadable fragment.
-    segments: BTreeSet<SegmentId>,
-    /// The highest segment with a fragment whose bytes are wrong or missing. An I/O error does not show that.
-    last_proven_segment: Option<SegmentId>,
+    segments: BTreeMap<SegmentId, SegmentFailures>,
+}
+
+/// A hot file, and an offset in it.
+type FragmentLocation = (FileId, u64);
+
+#[derive(Default)]
+struct SegmentFailures {
+    /// Whether bytes are wrong or missing. An I/O error does not show that.
+    is_proven: bool,
+    /// The fragments whose last read has failed with an I/O error.
+    unreadable_fragments: BTreeSet<FragmentLocation>,
 }
 
 /// Where a scrub continues. The default value starts a pass.
@@ -59,17 +68,48 @@ impl HotFiles {
                     "the fragment at offset {offset} of {path} has a wrong checksum"
                 )))
             });
-        result.inspect_err(|error| self.record_failure(keyspace, segment_id, error))
+        match &result {
+            Ok(_) if may_retry => {}
+            Ok(_) => self.withdraw_read_error(keyspace, segment_id, (file_id, offset)),
+            Err(error) => self.record_failure(
+                keyspace,
+                segment_id,
+                Some((file_id, offset)).filter(|_| !error.is_corruption()),
+                error,
+            ),
+        }
+        result
     }
 
-    pub(crate) fn record_failure(&self, keyspace: KeyspaceId, segment_id: SegmentId, error: &StoreError) {
+    /// `unreadable_fragment` is present for an I/O error, which does not show that any byte is wrong or missing.
+    pub(crate) fn record_failure(
+        &self,
+        keyspace: KeyspaceId,
+        segment_id: SegmentId,
+        unreadable_fragment: Option<FragmentLocation>,
+        error: &StoreError,
+    ) {
         let mut corrupt_segments = self.corrupt_segments.lock();
-        let failures = corrupt_segments.entry(keyspace).or_default();
-        if failures.segments.insert(segment_id) {
-            tracing::error!(%error, "found a damaged fragment");
+        let failures =
+            corrupt_segments.entry(keyspace).or_default().segments.entry(segment_id).or_insert_with(|| {
+                tracing::error!(%error, "found a damaged fragment");
+                SegmentFailures::default()
+            });
+        failures.is_proven |= unreadable_fragment.is_none();
+        failures.unreadable_fragments.extend(unreadable_fragment);
+    }
+
+    fn withdraw_read_error(&self, keyspace: KeyspaceId, segment_id: SegmentId, fragment: FragmentLocation) {
+        let mut corrupt_segments = self.corrupt_segments.lock();
+        let Some(ReadFailures { segments }) = corrupt_segments.get_mut(&keyspace) else { return };
+        let Some(failures) = segments.get_mut(&segment_id) else { return };
+        failures.unreadable_fragments.remove(&fragment);
+        if !failures.is_proven && failures.unreadable_fragments.is_empty() {
+            tracing::info!(%segment_id, "a segment with an earlier read error is intact");
+            segments.remove(&segment_id);
         }
-        if error.is_corruption() {
-            failures.last_proven_segment = failures.last_proven_segment.max(Some(segment_id));
+        if segments.is_empty() {
+            corrupt_segments.remove(&keyspace);
         }
     }
 }
@@ -78,7 +118,7 @@ fn find_last_failure(
     machine: &MachineRecord,
     corrupt_segments: &BTreeMap<KeyspaceId, ReadFailures>,
 ) -> Option<SegmentId> {
-    corrupt_segments.get(&machine.keyspace)?.segments.last().copied()
+    corrupt_segments.get(&machine.keyspace)?.segments.keys().next_back().copied()
 }
 
 fn needs_repair(machine: &MachineRecord, corrupt_segments: &BTreeMap<KeyspaceId, ReadFailures>) -> bool {
@@ -112,7 +152,10 @@ impl ReplicaStore {
     /// Returns the segments of `machine` in which a read has failed. Does not block.
     pub(crate) fn list_damaged_segments(&self, machine: &MachineRecord) -> BTreeSet<SegmentId> {
         let corrupt_segments = self.hot_files.corrupt_segments.lock();
-        corrupt_segments.get(&machine.keyspace).map(|failures| failures.segments.clone()).unwrap_or_default()
+        corrupt_segments
+            .get(&machine.keyspace)
+            .map(|failures| failures.segments.keys().copied().collect())
+            .unwrap_or_default()
     }
 
     /// Returns whether a fragment of `group` that is in no object has wrong or missing bytes. Does not block.
@@ -120,8 +163,9 @@ impl ReplicaStore {
         let view = self.open_view(group);
         let Some(machine) = view.get_machine() else { return false };
         let corrupt_segments = self.hot_files.corrupt_segments.lock();
-        corrupt_segments.get(&machine.keyspace).and_then(|failures| failures.last_proven_segment)
-            >= Some(machine.header.first_uncommitted_segment)
+        corrupt_segments.get(&machine.keyspace).is_some_and(|ReadFailures { segments }| {
+            segments.range(machine.header.first_uncommitted_segment..).any(|(_, failures)| failures.is_proven)
+        })
     }
 
     /// Verifies about `byte_count` bytes of the fragments that are in no object, and records the

@@ -216,7 +216,7 @@ impl GroupView {
                     "segment {segment_id} of group {} has {checksum:x?}; expected {expected:x?}",
                     self.group
                 ));
-                self.hot_files.record_failure(machine.keyspace, segment_id, &error);
+                self.hot_files.record_failure(machine.keyspace, segment_id, None, &error);
                 Err(error)
             }
             _ => Ok(checksum),

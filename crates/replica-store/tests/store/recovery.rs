@@ -167,6 +167,25 @@ fn report_only_lasting_read_error_as_corruption() {
 }
 
 #[test]
+fn withdraw_read_error_once_the_fragment_is_read_intact() {
+    let (storage, store, path) = save_fragment();
+    let list_after_scrub = || {
+        store.scrub_fragments(&Default::default(), usize::MAX).unwrap();
+        store.list_corrupt_groups()
+    };
+    storage.disk.inject_bad_sector(&path, 0, u64::MAX).unwrap();
+    assert_eq!([list_after_scrub(), list_after_scrub()], [[GROUP]; 2]);
+    storage.disk.clear_errors();
+    assert_eq!(list_after_scrub(), []);
+
+    // A disk that has returned wrong bytes is not trusted again.
+    for _ in 0..2 {
+        storage.disk.flip_bit(&path, 0).unwrap();
+        assert_eq!(list_after_scrub(), [GROUP]);
+    }
+}
+
+#[test]
 fn detect_missing_hot_file() {
     let (storage, store, path) = save_fragment();
     storage.disk.remove_file(&path).unwrap();
