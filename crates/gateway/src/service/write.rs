@@ -13,15 +13,19 @@ use tailwater_types::{
     BarrierIndex, Create, CreationToken, IncarnationCondition, MediaType, Mutation, Operation, Outcome,
     StreamError, StreamId, StreamName,
 };
+use tokio::time::timeout;
 
 use super::bulk_write::convert_body;
 use super::deadline::Deadline;
 use super::timing::TraceOptions;
 use super::{Response, StreamService};
-use crate::protocol::problem::Problem;
+use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::{AppendHead, WriteConditions};
 use crate::protocol::request_headers::reject_header;
 use crate::protocol::response::ResponseHead;
+
+/// A creation that forks refuse waits this long for their groups. The next one continues their release.
+const FORK_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A valid append with its body.
 #[derive(Clone)]
@@ -146,7 +150,7 @@ impl StreamService {
     }
 
     /// Calls `create` with the stream ID of `token`, and again with that of a renewed token while the group refuses it
-    /// only because its history of removals is too short.
+    /// only because its history of removals is too short. Also repeats it once if only lost forks have held `name`.
     pub(super) async fn create_with_token<Creation: Future<Output = Result<Outcome, Problem>>>(
         &self,
         name: &StreamName,
@@ -154,8 +158,21 @@ impl StreamService {
         deadline: Deadline,
         create: impl Fn(Option<StreamId>) -> Creation,
     ) -> Result<Outcome, Problem> {
+        let mut has_checked_forks = false;
         loop {
             let result = create(token.map(|token| token.stream_id)).await;
+            let is_held = match &result {
+                Ok(outcome) => matches!(outcome, Outcome::Rejected(StreamError::HeldByForks)),
+                Err(problem) => matches!(problem.get_code(), ErrorCode::HeldByForks),
+            };
+            if is_held && !std::mem::replace(&mut has_checked_forks, true) {
+                let max_duration = FORK_CHECK_TIMEOUT.min(deadline.get_remaining_time());
+                if let Ok(Ok(true)) =
+                    timeout(max_duration, Box::pin(self.router.release_lost_forks(name))).await
+                {
+                    continue;
+                }
+            }
             let is_stale = match &result {
                 Ok(outcome) => matches!(outcome, Outcome::Rejected(StreamError::StaleCreationToken)),
                 Err(problem) => problem.is_stale_token(),

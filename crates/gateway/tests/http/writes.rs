@@ -1,6 +1,6 @@
 //! Create, append, close and delete.
 
-use tailwater_types::Unavailability;
+use tailwater_types::{ForkStep, Incarnation, Operation, StreamId, StreamName, Unavailability};
 
 use crate::client::{CLOSED, Client, Headers, JSON, Reply, TEXT};
 use crate::server::{TestServer, run_test};
@@ -8,6 +8,39 @@ use crate::server::{TestServer, run_test};
 async fn send_as_producer(client: &Client, epoch: &str, sequence: &str, body: &str) -> Reply {
     let headers = [TEXT, ("producer-id", "p"), ("producer-epoch", epoch), ("producer-seq", sequence)];
     client.send("POST", "s", &headers, body).await
+}
+
+/// A forced recovery of a fork's group can leave its pin behind.
+#[test]
+fn create_name_that_only_lost_forks_hold() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("other", &[TEXT], "").await;
+        for headers in [TEXT, ("stream-forked-from", "/v1/stream/other")] {
+            client.create_stream("s", &[TEXT], "a").await;
+            client.create_stream("child", &[("stream-forked-from", "/v1/stream/s")], "").await;
+            client.create_stream("live", &[("stream-forked-from", "/v1/stream/child")], "").await;
+            // One lost fork's name is free, and the other's has another stream.
+            for (source, fork) in [("s", "lost"), ("child", "other")] {
+                let [source, name] = [source, fork].map(|name| StreamName::parse(name).unwrap());
+                let source_id = server.router.inspect_stream(&source).await.unwrap().info.stream_id;
+                let fork = Incarnation { name, stream_id: StreamId(source_id.0 + 1000) };
+                let pin = Operation::Fork(Box::new(ForkStep::Pin { source_id, fork, fence: 0 }));
+                server.router.submit_write(source, pin).await.unwrap();
+            }
+            for name in ["s", "child", "live"] {
+                let reply = client.send("PUT", "s", &[headers], "").await;
+                if name != "s" {
+                    reply.assert_problem(409, "held_by_forks").await;
+                }
+                assert_eq!(client.send("DELETE", name, &[], "").await.get_status(), 204);
+            }
+            assert_eq!(client.send("PUT", "s", &[headers], "").await.get_status(), 201);
+            client.send_get("child").await.assert_problem(404, "stream_not_found").await;
+            assert_eq!(client.send_get("other").await.get_status(), 200);
+            assert_eq!(client.send("DELETE", "s", &[], "").await.get_status(), 204);
+        }
+    });
 }
 
 #[test]

@@ -4,7 +4,7 @@ use futures::future::try_join_all;
 use rustc_hash::FxHashSet;
 use tailwater_types::{
     Answer, ForkOutcome, ForkStep, GroupId, Incarnation, Outcome, PinRelease, Query, StreamError, StreamId,
-    StreamName,
+    StreamName, Visibility,
 };
 
 use super::{ProcedureError, Result};
@@ -89,6 +89,32 @@ impl RouterHandle {
             }
         }
         Ok(())
+    }
+
+    /// Releases the pins that a forced recovery has left without a fork, on the soft-deleted stream `name` and its
+    /// soft-deleted descendants. Stops at the first fork that is in use. Returns whether that stream is removed.
+    pub async fn release_lost_forks(&self, name: &StreamName) -> Result<bool> {
+        let root = self.describe_source(name, None).await?;
+        let mut sources = Vec::from_iter(
+            root.is_soft_deleted.then(|| Incarnation { name: name.clone(), stream_id: root.info.stream_id }),
+        );
+        while let Some(source) = sources.last().cloned() {
+            let Some(fork) = self.list_forks(&source, None).await?.into_iter().next() else {
+                sources.pop();
+                continue;
+            };
+            let report = match self.inspect_stream(&fork.name).await {
+                Err(ProcedureError::Rejected(StreamError::NotFound)) => None,
+                result => Some(result?).filter(|report| report.info.stream_id == fork.stream_id),
+            };
+            match report.map(|report| report.visibility) {
+                Some(Visibility::SoftDeleted) => sources.push(fork),
+                Some(Visibility::Visible | Visibility::Copying) => return Ok(false),
+                // A row precedes its pin, and no stream ID is used twice.
+                None => self.release_pin(PinRelease { source, fork, raises_fence: false }).await?,
+            }
+        }
+        Ok(root.is_soft_deleted)
     }
 
     /// Deletes a stream, which may be soft-deleted, and all its descendants.
