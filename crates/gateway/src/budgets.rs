@@ -59,6 +59,10 @@ pub struct ClientBudgets {
     pub(crate) lookups: Budget,
     /// Listings and inspections.
     pub(crate) listings: Budget,
+    /// Requests of any class but tails, once they have waited for the object store.
+    pub(crate) cold_requests: Budget,
+    /// The same for those with large bodies.
+    pub(crate) cold_uploads: Budget,
     pub(crate) admin_requests: Budget,
     pub(crate) health_checks: Budget,
     /// The unused slots that connections keep after a burst of requests.
@@ -108,6 +112,8 @@ impl ClientBudgets {
             other_writes: create_root(75),
             lookups: create_root(25),
             listings: create_root(60),
+            cold_requests: create_root(60),
+            cold_uploads: create_root(60),
             admin_requests: create_root(10),
             health_checks: create_root(25),
             spare_slots: create_root(25),
@@ -141,6 +147,8 @@ impl ClientBudgets {
                 &self.other_writes,
                 &self.lookups,
                 &self.listings,
+                &self.cold_requests,
+                &self.cold_uploads,
                 &self.health_checks,
                 &self.spare_slots,
                 &self.read_ahead,
@@ -168,6 +176,8 @@ impl ClientBudgets {
             &self.other_writes,
             &self.lookups,
             &self.listings,
+            &self.cold_requests,
+            &self.cold_uploads,
             &self.admin_requests,
             &self.health_checks,
         ];

@@ -52,6 +52,14 @@ impl FairBudget {
 }
 
 impl FairReservation {
+    pub fn get_byte_count(&self) -> usize {
+        self.reservation.get_byte_count()
+    }
+
+    pub fn get_client_id(&self) -> Option<ClientId> {
+        self.share.as_ref().map(|(_, client_id)| *client_id)
+    }
+
     /// Sets the size to `byte_count`. Growth fails like [`FairBudget::try_reserve_bytes`], and then changes nothing.
     #[must_use]
     pub fn try_resize(&mut self, byte_count: usize) -> bool {

@@ -21,10 +21,10 @@ use super::bulk_write::convert_append;
 use super::deadline::{Deadline, refuse_queued_write};
 use super::delays::report_delays;
 use super::dispatch::RequestDispatcher;
+use super::permit::RequestPermit;
 use super::write::CompleteAppend;
 use super::{BodyAborted, MAX_LIVE_BATCH_BYTES, Response, ResponseBody};
 use crate::backlog::HeldBytes;
-use crate::fair_share::FairReservation;
 use crate::protocol::batch::{BatchItem, write_result};
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::response::{CachePolicy, ResponseHead};
@@ -36,13 +36,17 @@ fn get_byte_count(item: &BatchItem) -> usize {
     item.as_ref().map_or(0, |(_, body)| body.len())
 }
 
+/// What a batch's response and the tasks that collect its results share.
+struct BatchMemory {
+    results: Reservation,
+    permit: RequestPermit,
+}
+
 /// The body of the response to a batch.
 pub struct BatchResults {
     first_lines: Option<HeldBytes>,
     lines: mpsc::UnboundedReceiver<HeldBytes>,
-    _reservation: Rc<RefCell<Reservation>>,
-    /// From the request's permit.
-    pub(super) state_memory: Option<FairReservation>,
+    _reservation: Rc<RefCell<BatchMemory>>,
 }
 
 impl BatchResults {
@@ -62,6 +66,7 @@ impl RequestDispatcher {
         class: ClientClass,
         items: Vec<BatchItem>,
         deadline: Deadline,
+        permit: RequestPermit,
     ) -> Result<Response, Problem> {
         items.iter().flatten().for_each(|(head, _)| self.service.router.prefetch_route(&head.name));
         let budgets = &self.service.metrics.budgets;
@@ -72,7 +77,7 @@ impl RequestDispatcher {
             return Err(self.service.delay_write_retry(problem));
         };
         let (reservation, (sender, mut lines)) =
-            (Rc::new(RefCell::new(reservation)), mpsc::unbounded_channel());
+            (Rc::new(RefCell::new(BatchMemory { results: reservation, permit })), mpsc::unbounded_channel());
         if items.iter().map(get_byte_count).sum::<usize>() > MAX_LIVE_BATCH_BYTES {
             self.submit_in_parts(items, deadline, sender, &reservation).await;
         } else {
@@ -84,12 +89,9 @@ impl RequestDispatcher {
             cache_policy: Some(CachePolicy::NoStore),
             ..ResponseHead::new(200)
         };
-        let results = BatchResults {
-            first_lines: lines.recv().await,
-            lines,
-            _reservation: reservation,
-            state_memory: None,
-        };
+        let first_lines = lines.recv().await;
+        reservation.borrow_mut().permit.release_body();
+        let results = BatchResults { first_lines, lines, _reservation: reservation };
         Ok(Response { head, body: ResponseBody::Results(Box::new(results)) })
     }
 
@@ -103,7 +105,7 @@ impl RequestDispatcher {
         items: Vec<BatchItem>,
         deadline: Deadline,
         sender: mpsc::UnboundedSender<HeldBytes>,
-        reservation: &Rc<RefCell<Reservation>>,
+        reservation: &Rc<RefCell<BatchMemory>>,
     ) {
         let (mut items, mut first_index) = (items.into_iter(), 0);
         while items.len() > 0 {
@@ -141,7 +143,7 @@ impl RequestDispatcher {
         class: ClientClass,
         deadline: Deadline,
         sender: mpsc::UnboundedSender<HeldBytes>,
-        reservation: Rc<RefCell<Reservation>>,
+        reservation: Rc<RefCell<BatchMemory>>,
     ) {
         let mut reserved_count = items.len();
         let (mut appends, timeout) = (Vec::with_capacity(items.len()), deadline.get_remaining_time());
@@ -167,8 +169,11 @@ impl RequestDispatcher {
             }
             // Results arrive in a few bursts, so polling all items is cheaper than a waker for each.
             appends.retain_mut(|(index, append)| {
+                let admit_wait =
+                    || self.service.permits.admit_cold_wait(&mut reservation.borrow_mut().permit);
                 let poll =
-                    append.poll_unpin(context).map_err(|problem| self.service.delay_write_retry(problem));
+                    self.service.router.poll_with_cold_waits(|| append.poll_unpin(context), admit_wait);
+                let poll = poll.map_err(|problem| self.service.delay_write_retry(problem));
                 poll.map(|result| self.record_result(*index, result, &mut lines)).is_pending()
             });
             let hold_lines = |lines: Vec<u8>| {
@@ -180,7 +185,7 @@ impl RequestDispatcher {
             let pending_count = appends.len() + shed_indexes.len();
             // One item of a group without a leader must not hold the memory of all others.
             if pending_count <= reserved_count / 4 {
-                let mut reservation = reservation.borrow_mut();
+                let reservation = &mut reservation.borrow_mut().results;
                 let byte_count =
                     reservation.get_byte_count() - (reserved_count - pending_count) * RESULT_BYTES;
                 reservation.shrink_to(byte_count);

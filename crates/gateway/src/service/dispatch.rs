@@ -27,7 +27,7 @@ use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
 use crate::client::Client;
 use crate::guard::{Authentication, is_health_path, recheck_token};
 use crate::load_sampler::LoadSampler;
-use crate::protocol::batch::{BATCH_PATH, parse_batch};
+use crate::protocol::batch::{BATCH_PATH, BatchItem, parse_batch};
 use crate::protocol::entity_tag::ConditionalHeaders;
 use crate::protocol::event_source::{convert_retryable_error, is_event_source};
 use crate::protocol::extended::ExtendedRequest;
@@ -319,10 +319,10 @@ impl RequestDispatcher {
         {
             request.route = Err(denial.into());
         }
-        // Appends and refusals are the most numerous, so they get futures of their own, which are much smaller.
+        // Appends, batches and refusals are the most numerous, so they get futures of their own, which are much smaller.
         let problem = match (request.route, body) {
             (Err(problem), _) | (_, Err(problem)) => problem,
-            (Ok(Route::Stream(StreamRequest::Append(head))), Ok((body, permit)))
+            (Ok(Route::Stream(StreamRequest::Append(head))), Ok((body, mut permit)))
                 if body.len() <= SMALL_BODY_BYTES && request.queue_time.is_zero() =>
             {
                 let group = self.service.router.find_group(&head.name);
@@ -330,11 +330,9 @@ impl RequestDispatcher {
                 match CompleteAppend::new(head, body) {
                     Ok(append) => {
                         return Box::pin(async move {
-                            let _permit = permit;
-                            let result = dispatcher
-                                .service
-                                .submit_append(append, classify_client(write_count, 1), Duration::MAX)
-                                .await;
+                            let (service, class) = (&dispatcher.service, classify_client(write_count, 1));
+                            let mut write = service.submit_append(append, class, Duration::MAX);
+                            let result = service.run_with_permit(&mut write, &mut permit).await;
                             let result =
                                 result.map_err(|problem| dispatcher.service.delay_write_retry(problem));
                             dispatcher.finish_response(result.map(Response::from), group, options)
@@ -343,9 +341,20 @@ impl RequestDispatcher {
                     Err(problem) => problem,
                 }
             }
-            (Ok(route), Ok((body, permit))) => {
+            (Ok(Route::Batch(grant)), Ok((body, permit))) => {
                 let (client, trace, deadline) =
                     (client.clone(), request.trace, Deadline::new(request.queue_time));
+                return Box::pin(async move {
+                    let execution = pin!(async {
+                        let items = prepare_batch(grant, &body, trace, &client)?;
+                        let class = classify_client(write_count, items.len());
+                        dispatcher.execute_batch(class, items, deadline, permit).await
+                    });
+                    dispatcher.finish_response(deadline.limit_request(false, execution).await, None, options)
+                });
+            }
+            (Ok(route), Ok((body, mut permit))) => {
+                let (client, deadline) = (client.clone(), Deadline::new(request.queue_time));
                 let name = if let Route::Stream(request) = &route { request.get_name() } else { None };
                 let group = name.and_then(|name| self.service.router.find_group(name));
                 let renewed_stream =
@@ -360,13 +369,15 @@ impl RequestDispatcher {
                             dispatcher.service.router.record_delay(name, *is_write);
                         }
                     };
-                    let execution =
-                        pin!(dispatcher.execute_route(route, body, trace, write_count, deadline, &client));
-                    // The timers are boxed, because a waiting long-poll needs neither.
+                    let mut execution =
+                        pin!(dispatcher.execute_route(route, body, write_count, deadline, &client));
+                    // The timers are boxed, because a waiting long-poll needs neither. Its permit never moves.
                     let result = if needs_periodic_reports {
+                        let execution = dispatcher.service.run_with_permit(&mut execution, &mut permit);
                         Box::pin(deadline.limit_request(is_read, report_delays(execution, report_delay)))
                             .await
                     } else if has_deadline {
+                        let execution = dispatcher.service.run_with_permit(&mut execution, &mut permit);
                         Box::pin(deadline.limit_request(is_read, execution)).await
                     } else {
                         execution.await
@@ -387,7 +398,6 @@ impl RequestDispatcher {
         self: &Rc<Self>,
         route: Route,
         body: Bytes,
-        trace: Option<Rc<TraceOptions>>,
         write_count: usize,
         deadline: Deadline,
         client: &Rc<Client>,
@@ -398,24 +408,7 @@ impl RequestDispatcher {
                     .execute_request(request, body, classify_client(write_count, 1), deadline, client)
                     .await
             }
-            Route::Batch(grant) => {
-                Box::pin(async {
-                    let subject_id = grant.as_ref().and_then(|grant| grant.subject_hash).map(ClientId);
-                    let mut items = authorize_batch(grant, parse_batch(&body)?)?;
-                    if client.worker.load_sampler.is_active() {
-                        for (head, body) in items.iter().flatten() {
-                            client.worker.load_sampler.record_request(
-                                Some(head.name.as_str()),
-                                subject_id,
-                                body.len(),
-                            );
-                        }
-                    }
-                    items.iter_mut().flatten().for_each(|(head, _)| head.trace.clone_from(&trace));
-                    self.execute_batch(classify_client(write_count, items.len()), items, deadline).await
-                })
-                .await
-            }
+            Route::Batch(_) => unreachable!("a batch has a future of its own"),
             Route::MultiTail(query) => self.open_multi_tail(&query, &body, deadline, client),
             Route::Routes(conditions, base_version) => {
                 self.service.route_map_cache.build_response(&self.service.router, &conditions, base_version)
@@ -494,6 +487,24 @@ impl RequestDispatcher {
         };
         Ok(Response { head, body: ResponseBody::Complete(response.body) })
     }
+}
+
+/// Parses and authorizes the items of a batch.
+fn prepare_batch(
+    grant: Option<Rc<Grant>>,
+    body: &Bytes,
+    trace: Option<Rc<TraceOptions>>,
+    client: &Client,
+) -> Result<Vec<BatchItem>, Problem> {
+    let subject_id = grant.as_ref().and_then(|grant| grant.subject_hash).map(ClientId);
+    let mut items = authorize_batch(grant, parse_batch(body)?)?;
+    if client.worker.load_sampler.is_active() {
+        for (head, body) in items.iter().flatten() {
+            client.worker.load_sampler.record_request(Some(head.name.as_str()), subject_id, body.len());
+        }
+    }
+    items.iter_mut().flatten().for_each(|(head, _)| head.trace.clone_from(&trace));
+    Ok(items)
 }
 
 /// Parses a request's head, or returns the status of its refusal. The entry point of a fuzz target.

@@ -28,6 +28,20 @@ pub const MAX_DETACHED_PURGE_COUNT: usize = 8;
 pub(super) const QUEUE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 
 impl StreamService {
+    /// Runs `steps`, and calls `release` when they first wait for the object store.
+    pub(super) fn release_on_cold_wait<T>(
+        &self,
+        steps: impl Future<Output = T> + Unpin,
+        release: impl FnOnce() + Unpin,
+    ) -> impl Future<Output = T> + Unpin {
+        let mut release = Some(release);
+        let admit_wait = move || {
+            release.take().into_iter().for_each(|release| release());
+            true
+        };
+        self.router.watch_cold_waits(steps, admit_wait)
+    }
+
     pub(super) async fn execute_extended_request(
         &self,
         request: ExtendedRequest,
@@ -108,11 +122,10 @@ impl StreamService {
                 .into())
             }
             ExtendedRequest::Inspect(name) => {
-                let _permit = acquire_permit(&self.inspection_permits).await?;
-                Ok(respond_with_json(&describe_report(
-                    &name,
-                    &Box::pin(self.router.inspect_stream(&name)).await?,
-                )))
+                let permit = acquire_permit(&self.inspection_permits).await?;
+                let inspection =
+                    self.release_on_cold_wait(Box::pin(self.router.inspect_stream(&name)), || drop(permit));
+                Ok(respond_with_json(&describe_report(&name, &inspection.await?)))
             }
             ExtendedRequest::List(request) => {
                 let client_id = request.subject_id.unwrap_or(client.connection_id);

@@ -1,5 +1,6 @@
 //! Creates forks, of which only a few large ones copy at a time.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,12 +15,14 @@ use crate::protocol::problem::Problem;
 use crate::protocol::request::convert_to_stored_form;
 
 /// No large fork begins while one worker copies this many. The pages of more would fill the router's budget, and
-/// their steps the queue of bulk writes.
+/// their steps the queue of bulk writes. Copies from the object store count separately.
 const MAX_COPY_COUNT: usize = 8;
 /// A large fork that waits this long for its turn is refused.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A copy that has reached its request's deadline still counts for this long, in which its client repeats it.
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A source whose first byte takes longer counts as cold, even without a report.
+const LOCAL_READ_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Counts one worker's large forks.
 #[derive(Default)]
@@ -59,11 +62,13 @@ impl StreamService {
         body: Bytes,
         deadline: Deadline,
     ) -> Result<Outcome, Problem> {
-        let permit = deadline.limit_read(self.admit_fork(request)).await?;
+        let mut permit = deadline.limit_read(self.admit_fork(request)).await?;
         let encode_body = |media_type: &_| convert_to_stored_form(media_type, body.clone());
         let admit_copy = async |byte_count| self.admit_bytes(byte_count).await;
-        let result =
-            deadline.limit_write(self.router.fork_stream_with_pacing(request, admit_copy, encode_body)).await;
+        let count_as_cold =
+            || permit.iter_mut().for_each(|permit| *permit = self.copy_limiters[1].create_permit());
+        let copy = pin!(self.router.fork_stream_with_pacing(request, admit_copy, encode_body));
+        let result = deadline.limit_write(self.release_on_cold_wait(copy, count_as_cold)).await;
         if let Some(permit) = permit.filter(|_| deadline.get_remaining_time().is_zero()) {
             tokio::task::spawn_local(async move { drop((sleep(REPEAT_TIMEOUT).await, permit)) });
         }
@@ -76,7 +81,7 @@ impl StreamService {
         let name = request.source.clone();
         let read =
             ReadRequest { name, start: ReadStart::Tail, max_bytes: 0, renews_ttl: false, subscribes: false };
-        let is_large = self.router.submit_read(read).await?.is_ok_and(|page| {
+        let is_large = self.router.submit_read(read.clone()).await?.is_ok_and(|page| {
             let end = request
                 .offset
                 .filter(|_| request.sub_offset == 0)
@@ -87,9 +92,14 @@ impl StreamService {
             return Ok(None);
         }
         if self.is_name_reserved(&request.name).await? {
-            return Ok(Some(self.copy_limiter.create_permit()));
+            return Ok(Some(self.copy_limiters[0].create_permit()));
         }
-        let permit = timeout(QUEUE_TIMEOUT, self.copy_limiter.wait_for_permit()).await;
+        // The oldest bytes leave the disk first. This read is refused instead of waiting for the object store.
+        let first_byte =
+            self.router.submit_read(ReadRequest { start: ReadStart::Beginning, max_bytes: 1, ..read });
+        let first_byte = timeout(LOCAL_READ_TIMEOUT, self.router.watch_cold_waits(first_byte, || false));
+        let is_cold = !matches!(first_byte.await, Ok(Ok(_)));
+        let permit = timeout(QUEUE_TIMEOUT, self.copy_limiters[usize::from(is_cold)].wait_for_permit()).await;
         Ok(Some(permit.map_err(|_| RouteError::Unavailable(UnavailableCause::Overloaded))?))
     }
 

@@ -46,12 +46,15 @@ struct ClusterPage<'a> {
     start_time: Instant,
     max_charged_time: Duration,
     time_divisor: u32,
+    /// Whether the page continues without its permit, because it waits for the object store.
+    is_cold: bool,
     _permit: SemaphorePermit<'a>,
 }
 
 impl Drop for ClusterPage<'_> {
     fn drop(&mut self) {
-        let period = self.start_time.elapsed().min(self.max_charged_time) * self.time_divisor;
+        let period = if self.is_cold { Duration::MAX } else { self.start_time.elapsed() };
+        let period = period.min(self.max_charged_time) * self.time_divisor;
         let oldest_time = self.start_time.checked_sub(MAX_SAVED_TIME).unwrap_or(self.start_time);
         self.queues.next_start_time.update(|time| time.max(oldest_time) + period);
     }
@@ -92,6 +95,7 @@ impl ListingQueues {
             start_time: Instant::now(),
             max_charged_time: MAX_GROUP_TIME * group_count,
             time_divisor: if has_live_traffic() { BUSY_TIME_DIVISOR } else { IDLE_TIME_DIVISOR },
+            is_cold: false,
             _permit: permit,
         })
     }
@@ -106,24 +110,30 @@ impl StreamService {
     ) -> Result<Response, Problem> {
         let ListRequest { prefix, after, limit, includes_deleted, order, allows_read, .. } = request;
         let (queues, partitioning) = (&self.listing_queues, self.router.get_partitioning());
-        let (_permit, _page);
+        let (mut permit, mut page) = (None, None);
         if order == ListingOrder::NewestFirst || partitioning.find_key(&prefix).is_some() {
-            let permit = queues.key_listings.acquire_permit(client_id).await;
-            _permit =
-                permit.ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many listings are waiting"))?;
+            let refuse = || Problem::new(ErrorCode::Overloaded, "too many listings are waiting");
+            permit = Some(queues.key_listings.acquire_permit(client_id).await.ok_or_else(refuse)?);
         } else {
             let has_live_traffic = || self.worker.scheduler.has_live_traffic();
-            _page = queues.start_cluster_page(client_id, partitioning.group_count, has_live_traffic).await?;
+            page =
+                Some(queues.start_cluster_page(client_id, partitioning.group_count, has_live_traffic).await?);
         }
+        let release_turn = move || {
+            drop(permit);
+            page.into_iter().for_each(|mut page| page.is_cold = true);
+        };
         let (streams, next_after, has_more) = match order {
             ListingOrder::Name => {
                 let listing = self.router.list_streams(prefix, after, limit, includes_deleted).err_into();
+                let listing = self.release_on_cold_wait(Box::pin(listing), release_turn);
                 let Listing { streams, next_after } = deadline.limit_read(listing).await?;
                 (streams, next_after, None)
             }
             ListingOrder::NewestFirst => {
                 let listing = self.router.list_newest_streams(prefix, limit, includes_deleted);
                 let listing = listing.map_err(|error| self.describe_sort_error(error));
+                let listing = self.release_on_cold_wait(Box::pin(listing), release_turn);
                 let NewestStreams { streams, has_more } = deadline.limit_read(listing).await?;
                 (streams, None, Some(has_more))
             }

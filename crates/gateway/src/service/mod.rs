@@ -83,7 +83,8 @@ pub struct StreamService {
     inspection_permits: tokio::sync::Semaphore,
     detached_purge_permits: Arc<tokio::sync::Semaphore>,
     compression_share: compression_share::CompressionShare,
-    copy_limiter: fork::CopyLimiter,
+    /// Indexed by whether a copy waits for the object store.
+    copy_limiters: [fork::CopyLimiter; 2],
     route_map_cache: routes::RouteMapCache,
     slow_log: timing::SlowLog,
     retries: retry_schedule::RetrySchedule,
@@ -110,7 +111,7 @@ impl StreamService {
             inspection_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_INSPECTION_COUNT),
             detached_purge_permits: Arc::new(tokio::sync::Semaphore::new(extended::MAX_DETACHED_PURGE_COUNT)),
             compression_share: compression_share::CompressionShare::new(),
-            copy_limiter: Default::default(),
+            copy_limiters: Default::default(),
             route_map_cache: Default::default(),
             slow_log: Default::default(),
             retries: Default::default(),
@@ -223,8 +224,7 @@ impl ResponseBody {
     fn keep_permit(&mut self, permit: permit::RequestPermit) {
         match self {
             Self::Events(events) => events.state_memory = permit.into_state_memory(),
-            Self::Results(results) => results.state_memory = permit.into_state_memory(),
-            Self::Complete(_) | Self::Pages(_) | Self::Tails(_) => {}
+            Self::Complete(_) | Self::Pages(_) | Self::Tails(_) | Self::Results(_) => {}
         }
     }
 

@@ -2,10 +2,14 @@
 //!
 //! No route executes without a [`RequestPermit`], and only [`PermitBudgets::take_permit`] creates one.
 
+use std::future::poll_fn;
+
+use futures::FutureExt;
 use tailwater_budget::Reservation;
 use tailwater_types::ClientId;
 
 use super::dispatch::Route;
+use super::{SMALL_BODY_BYTES, StreamService};
 use crate::budgets::{ClientBudgets, EXTENDED_BYTES, PROCEDURE_BYTES, REQUEST_BYTES, TAIL_BYTES};
 use crate::client::Client;
 use crate::fair_share::{FairBudget, FairReservation};
@@ -81,13 +85,16 @@ pub struct RequestPermit {
     /// The part of `memory` for the state and the head while the body arrives, and afterwards.
     receiving_bytes: u32,
     executing_bytes: u32,
+    /// Whether a wait for the object store must first move the permit to a cold budget.
+    is_local: bool,
     /// Covers a large body, once that is complete.
     credit: Option<Box<Reservation>>,
 }
 
 impl RequestPermit {
     /// The permit of a request that holds nothing beyond its first poll.
-    const EMPTY: Self = Self { memory: None, receiving_bytes: 0, executing_bytes: 0, credit: None };
+    const EMPTY: Self =
+        Self { memory: None, receiving_bytes: 0, executing_bytes: 0, is_local: false, credit: None };
 
     /// Makes the permit cover `body_bytes` of an incomplete body. Returns whether that has fit.
     #[must_use]
@@ -104,11 +111,16 @@ impl RequestPermit {
         }
     }
 
+    /// Keeps only the memory for the request's state.
+    pub fn release_body(&mut self) {
+        self.credit = None;
+        self.memory.iter_mut().for_each(|memory| memory.shrink_to(self.executing_bytes as usize));
+    }
+
     /// Returns the memory for the request's state, which a response that waits for further results keeps.
-    pub fn into_state_memory(self) -> Option<FairReservation> {
-        let mut memory = self.memory?;
-        memory.shrink_to(self.executing_bytes as usize);
-        Some(memory)
+    pub fn into_state_memory(mut self) -> Option<FairReservation> {
+        self.release_body();
+        self.memory
     }
 }
 
@@ -132,6 +144,8 @@ pub struct PermitBudgets {
     reads: FairBudget,
     lookups: FairBudget,
     listings: FairBudget,
+    cold_requests: FairBudget,
+    cold_uploads: FairBudget,
     admin_requests: FairBudget,
     health_checks: FairBudget,
     max_tail_count: usize,
@@ -148,6 +162,8 @@ impl PermitBudgets {
             reads: FairBudget::new(&budgets.queued_reads),
             lookups: FairBudget::new(&budgets.lookups),
             listings: FairBudget::new(&budgets.listings),
+            cold_requests: FairBudget::new(&budgets.cold_requests),
+            cold_uploads: FairBudget::new(&budgets.cold_uploads),
             admin_requests: FairBudget::new(&budgets.admin_requests),
             health_checks: FairBudget::new(&budgets.health_checks),
             max_tail_count,
@@ -195,8 +211,22 @@ impl PermitBudgets {
             memory: Some(memory),
             receiving_bytes: byte_count as u32,
             executing_bytes,
+            // A tail holds as much once it is open.
+            is_local: class != PermitClass::Tail,
             credit: None,
         })
+    }
+
+    /// Moves `permit` to the budget of requests that wait for the object store. Returns false if that is full.
+    #[cold]
+    pub(super) fn admit_cold_wait(&self, permit: &mut RequestPermit) -> bool {
+        let Some(memory) = permit.memory.as_ref().filter(|_| permit.is_local) else { return true };
+        let byte_count =
+            memory.get_byte_count() + permit.credit.as_ref().map_or(0, |credit| credit.get_byte_count());
+        let budget = if byte_count > SMALL_BODY_BYTES { &self.cold_uploads } else { &self.cold_requests };
+        let Ok(memory) = budget.try_reserve_bytes(memory.get_client_id(), byte_count) else { return false };
+        (permit.memory, permit.credit, permit.is_local) = (Some(memory), None, false);
+        true
     }
 
     pub(super) fn reserve_tail_bytes(
@@ -207,6 +237,22 @@ impl PermitBudgets {
         self.tails.try_reserve_bytes(subject_id, byte_count).map_err(|shortage| {
             let limit = format_args!("{} live reads per worker", self.max_tail_count);
             Problem::new(ErrorCode::Overloaded, shortage.describe_limit(limit))
+        })
+    }
+}
+
+impl StreamService {
+    /// Runs the `steps` of the request that has `permit`. One that waits for the object store fails, unless the permit
+    /// can move to a cold budget.
+    #[inline]
+    pub(super) fn run_with_permit<Steps: Future + Unpin>(
+        &self,
+        steps: &mut Steps,
+        permit: &mut RequestPermit,
+    ) -> impl Future<Output = Steps::Output> {
+        poll_fn(move |context| {
+            self.router
+                .poll_with_cold_waits(|| steps.poll_unpin(context), || self.permits.admit_cold_wait(permit))
         })
     }
 }

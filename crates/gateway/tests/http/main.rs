@@ -5,6 +5,7 @@ mod backpressure;
 mod batch;
 mod bounded_reads;
 mod client;
+mod cold_waits;
 mod compression;
 mod conditions;
 mod deadlines;

@@ -34,6 +34,7 @@ pub struct TestServer {
 struct Hooks {
     filter_read: Box<dyn FnMut(ReadResult) -> ReadResult>,
     get_reply_delay: Box<dyn FnMut(&Request) -> Duration>,
+    is_cold: fn(&Request) -> bool,
     has_leader: bool,
     ignores_requests: bool,
     /// The streams whose requests the router has reported as delayed.
@@ -50,6 +51,11 @@ impl TestServer {
     /// Holds back the reply to each later request for the result of `get_delay`.
     pub fn set_reply_delay(&self, get_delay: impl FnMut(&Request) -> Duration + 'static) {
         self.hooks.borrow_mut().get_reply_delay = Box::new(get_delay);
+    }
+
+    /// Makes the later requests that match `is_cold` wait for a stalled object store, until they are cancelled.
+    pub fn set_cold_filter(&self, is_cold: fn(&Request) -> bool) {
+        self.hooks.borrow_mut().is_cold = is_cold;
     }
 
     pub fn is_reported_as_delayed(&self, name: &str) -> bool {
@@ -115,6 +121,7 @@ async fn start_server(config: GatewayConfig) -> TestServer {
     let hooks = Rc::new(RefCell::new(Hooks {
         filter_read: Box::new(|result| result),
         get_reply_delay: Box::new(|_| Duration::ZERO),
+        is_cold: |_| false,
         has_leader: true,
         ignores_requests: false,
         delay_reports: Vec::new(),
@@ -212,6 +219,16 @@ impl Leader {
     fn handle_message(&mut self, message: Message) {
         match message {
             Message::Request { .. } if self.hooks.borrow().ignores_requests => {}
+            Message::Request { worker, request_id, request, .. }
+                if (self.hooks.borrow().is_cold)(&request) =>
+            {
+                let reply = Box::new(Reply::ColdPage { page_bytes: 1 });
+                self.output.push(Message::Reply { worker, request_id, reply });
+            }
+            Message::Cancel(AttemptId { worker, request_id, .. }) => {
+                let reply = Box::new(Reply::Refused(Unavailability::ColdReadsOverloaded));
+                self.output.push(Message::Reply { worker, request_id, reply });
+            }
             Message::Request { worker, request_id, request, .. } => {
                 let delay = (self.hooks.borrow_mut().get_reply_delay)(&request);
                 let has_leader = self.hooks.borrow().has_leader;

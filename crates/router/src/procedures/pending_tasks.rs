@@ -124,7 +124,10 @@ async fn check_timers(router: RouterHandle, group: GroupId, lookback_ms: u64) ->
         router.submit_query(group, query).await
     {
         result.has_releases = has_releases;
-        let checks = timers.iter().map(|(_, name)| router.execute_operation(name, Operation::CheckTimer));
+        // A stream with a timer is never archived, so a check that would wait for the object store is outdated.
+        let checks = timers.iter().map(|(_, name)| {
+            router.watch_cold_waits(Box::pin(router.execute_operation(name, Operation::CheckTimer)), || false)
+        });
         let are_checked = join_all(checks).await.iter().all(Result::is_ok);
         result.is_complete = are_checked && timers.len() < MAX_PENDING_TASK_COUNT;
         // A new leader with an earlier clock may leave a checked timer in place.

@@ -38,6 +38,22 @@ fn check_timers_while_a_release_waits_for_its_source() {
     assert_eq!((timer_query_count, unpin_count), (3, 1));
 }
 
+#[test]
+fn cancel_a_timer_check_that_waits_for_the_store() {
+    let (mut harness, mut runner) = (Harness::new(), PendingTaskRunner::default());
+    runner.handle_tick(Duration::ZERO, &harness.router, || vec![GROUP]);
+    let tasks = PendingTasks { has_releases: false, timers: vec![(UnixMillis::ZERO, build_name("s"))] };
+    let mut request_id = 0;
+    for reply in [Reply::Answer(Box::new(Answer::PendingTasks(tasks))), Reply::ColdPage { page_bytes: 1 }] {
+        let request = harness.take_request();
+        harness.send_reply(&request, reply);
+        runner.handle_tick(Duration::ZERO, &harness.router, || vec![GROUP]);
+        request_id = request.request_id;
+    }
+    harness.flush_router();
+    assert_eq!(harness.cancelled_ids, [request_id]);
+}
+
 /// A deleting request takes the absence of a queued release for the end of its cascade.
 #[test]
 fn complete_release_only_after_the_cascade_of_its_removed_source() {
