@@ -118,6 +118,8 @@ also fails if:
 
 ### Scenarios
 
+The scenario `archive-stall-flood` floods archived streams during a stall of the store, link resets and a leader change. It fails if a request for a hot stream is refused, or takes 2.5 s.
+
 The scenario `archive-bursts` sends 200 requests at once to one archived stream with a large record.
 
 The scenario `forwarding` is the swarm on 6 to 21 nodes that [forward through a grid](forwarding-grid.md#rules-in-detail).

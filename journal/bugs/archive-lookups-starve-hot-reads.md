@@ -1,7 +1,5 @@
 # Readers of an archived stream starve hot reads and new tails during a store stall
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** The store stalls. 500 clients read one archived stream, whose table is not cached, through one node, and honor
@@ -24,4 +22,8 @@ therefore keeps its whole page reserved as a hot read, for up to 8 s. Such reads
 - the refreshes of tails, of which a group gets four at a time (`crates/router/src/tails/refresh.rs`);
 - a leader search, whose probe reads a waiting request's name (`crates/router/src/requests/search.rs`, `send_probe`).
 
-**Test.** [`archive_lookups_starve_hot_reads.py`](../../tests/known-bugs/slow/archive_lookups_starve_hot_reads.py) is expected to fail. The bug showed in its one run at 4966cee3: 17 of 25 hot reads were refused.
+**Fix** (bdd89f44). A lookup reports its wait for the bucket, and its reads move to the [cold budget](../cold-waits.md) with a page of 32 KiB. That covers the other paths too.
+
+**Cost.** Such reads get 503 sooner in a burst.
+
+**Test.** The simulator's scenario `archive-stall-flood` fails without the fix. The tester's script had 0 of 236 hot reads refused.

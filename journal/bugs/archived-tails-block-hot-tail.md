@@ -1,7 +1,5 @@
 # Tails of archived streams silence a hot stream's tail
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** The default 3,072 groups, and uncached archive tables (`storage.archive_cache=0B`). One worker has tails on 40 archived streams and on one hot stream of the same partition key, which has been idle for 11 s. The store stalls, and the group's leader gets SIGTERM.
@@ -16,4 +14,8 @@
 
 **Elsewhere (not run).** The refresh after a link reset or a `PATCH` of the expiry, and TTL renewals, use the same queue. The [search for a leader](leader-search-waits-for-bucket.md) and the [admission of reads](archive-lookups-starve-hot-reads.md) have the same assumption.
 
-**Test.** [`archived_tails_block_hot_tail.py`](../../tests/known-bugs/slow/archived_tails_block_hot_tail.py) is expected to fail. It passed in its first run, at f07b3f41 beside three other tests, for an unknown reason. The tail was silent for 79 s in one run each at 61ca79ea, 17ad85da and 4966cee3.
+**Fix** (bdd89f44). A refresh gives up its slot once its leader [reports the wait](../cold-waits.md).
+
+**Cost.** After a failure, such a refresh is repeated after 1 s instead of 200 ms.
+
+**Test.** `refresh_a_hot_tail_behind_those_that_wait_for_the_store` in `crates/router/tests/router/cold_waits.rs` fails without the fix. In the tester's script, the tail delivered within 0.1 s.

@@ -1,7 +1,5 @@
 # One large append to an archived stream blocks all creations during a store stall
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** The store stalls. One client retries one append of 6 MiB to an archived stream whose table is not cached, and
@@ -21,4 +19,8 @@ a local row needs a lookup.
 **Elsewhere (by reading).** The budget is per shard, so the worker's other groups are affected, and so are reads of absent names
 and requests for cached archived streams. Small writes to many different archived names have no partial limit at all.
 
-**Test.** [`large_write_blocks_archive_lookups.py`](../../tests/known-bugs/slow/large_write_blocks_archive_lookups.py) is expected to fail. The bug showed in its one run at f07b3f41: 82 of 85 creations were refused.
+**Fix** (bdd89f44). Requests whose lookup waits for the bucket move to a [cold budget](../cold-waits.md), and bulk writes have pools of their own.
+
+**Cost.** Up to twice the memory for lookups. A bulk write that finds its cold pool full gets 503 instead of waiting.
+
+**Test.** The simulator's scenario `archive-stall-flood` fails without the fix. The tester's script had 0 of 242 creations refused.

@@ -1,7 +1,5 @@
 # The search for a leader waits for the bucket
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** Archive tables are uncached (`storage.archive_cache=0B`), and clients read archived streams. The store stalls. The leader's peer connections are reset once, so the routers search for it again.
@@ -16,4 +14,8 @@
 
 **Elsewhere (not run).** Every lost attempt and every `NotLeader` reply without a newer term starts such a search.
 
-**Test.** [`leader_search_waits_for_bucket.py`](../../tests/known-bugs/slow/leader_search_waits_for_bucket.py) is expected to fail. The bug showed in its one run at f07b3f41: 12 of 12 appends took over 4 s, and the slowest 9.4 s.
+**Fix** (bdd89f44). The leader [reports the wait](../cold-waits.md) at once. That report, or `Reply::Loading` from an older leader, confirms the leader and ends the probe.
+
+**Cost.** None known.
+
+**Test.** `confirm_the_leader_whose_probe_waits_for_the_store` in `crates/router/tests/router/cold_waits.rs` fails without the fix. In the tester's script, the slowest append took 0.01 s.

@@ -1,7 +1,5 @@
 # One unreadable object in MinIO makes cold reads of intact streams fail on the whole node
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** One object loses its read quorum, for which MinIO answers 503 `SlowDownRead`. Twenty readers of its streams retry, and obey `Retry-After`.
@@ -20,4 +18,8 @@ Each refusal doubles the gap between all GETs (`throttle.rs`), and each damaged 
 
 **Elsewhere (not tested).** Archive lookups share that throttle, so creations and appends may fail too. Likewise `SlowDownWrite` from one erasure set, and GCS's 429 for one object.
 
-**Test.** [`one_unreadable_object_throttles_all_reads.py`](../../tests/known-bugs/slow/one_unreadable_object_throttles_all_reads.py) is expected to fail. The bug showed in its one run at 4966cee3: 338 of 1,500 reads of intact streams failed. It uses the proxy.
+**Fix** (5e2456f2). Only an object's first refusal slows down other requests, and further ones [only its own](../store-errors.md#slowing-down). `SlowDownRead` and `SlowDownWrite` no longer count as throttling.
+
+**Cost.** A store with a real limit can refuse up to eight more requests a second for each method. More than eight objects that always get a plain `SlowDown` or 429 still slow down all.
+
+**Test.** `delay_no_other_object_for_one_that_is_always_refused` in `crates/tiering/src/throttle.rs` and `distinguish_throttling_from_a_lost_quorum` in `monitored_store.rs` fail without the fix. In the tester's script, 0 of 1,500 reads failed.

@@ -1,7 +1,5 @@
 # Paced uploads have no `User-Agent`, so behind a firewall rule a short outage stops tiering for good
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** A gateway or bucket policy that requires a `User-Agent`, steady appends, and one store outage of 6 s. A proxy imitates that rule.
@@ -19,4 +17,8 @@
 **Elsewhere (from reading).** Merges use the same client. It also ignores `AWS_USER_AGENT` and the configured timeouts. It takes every value but `false` for true, so
 `AWS_DISABLE_SYSTEM_CERTIFICATES=0` would leave only this client without certificate authorities.
 
-**Test.** [`paced_uploads_lack_user_agent.py`](../../tests/known-bugs/slow/paced_uploads_lack_user_agent.py) is expected to fail. The bug showed in its one run at f07b3f41: 33 MB were not uploaded 110 s after the outage.
+**Fix** (2a2f2b4f). The second client takes its `User-Agent`, timeouts and flags from the options of the first. The feature test still uses only the first.
+
+**Cost.** The `User-Agent` of all requests changes from `object_store/VERSION` to `tailwater/VERSION`.
+
+**Test.** `send_one_user_agent_from_both_clients` in `crates/tiering/src/paced_put.rs` fails without the fix. In the tester's script, the backlog drained.

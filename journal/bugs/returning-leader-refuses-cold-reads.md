@@ -1,7 +1,5 @@
 # A returning node refuses cold reads of objects that were merged during its absence
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** One of three zones is cut off for longer than `tiering.gc_grace`, which the script shortens to 6 s. Meanwhile the others merge objects and delete the inputs. The cut heals, and
@@ -20,4 +18,8 @@ the checkpoint with the applied state, or request a new one.
 
 **Elsewhere.** `crates/tiering/src/read/archive.rs` judges a missing archive table in the same way, which would refuse appends too. Confirmations and one merge also reported deleted objects as missing.
 
-**Test.** [`returning_leader_refuses_cold_reads.py`](../../tests/known-bugs/slow/returning_leader_refuses_cold_reads.py) is expected to fail. The bug showed in its one run at 4966cee3: reads failed after 3 of 3 reconnections.
+**Fix** (80414c7c). After a 404, the shard compares the checkpoint's count of replacements with that of its applied state. If the checkpoint is behind, it requests a new one, and the request is planned again. That covers archive tables, listings and receipts. Confirmations and merges still report such an object as a candidate for repair.
+
+**Cost.** Such a read waits for one checkpoint.
+
+**Test.** `plan_again_for_a_missing_object_only_while_the_checkpoint_lacks_a_replacement` in `crates/replication/tests/scenarios/stored_requests.rs` fails without the fix. In the tester's script, no read failed after 3 reconnections.

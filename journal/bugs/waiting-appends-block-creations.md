@@ -1,7 +1,5 @@
 # While the store stalls, waiting appends to archived streams make creations of new names fail
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** `storage.archive_cache=0B`, and a store that stalls. 1,200 writers each append 30 KB to their own archived stream, and obey `Retry-After`. Other clients create 20 new streams per second.
@@ -18,4 +16,8 @@ Writes of up to 64 KiB to different names are in neither class. They fill the wh
 
 **Elsewhere (not tested).** Lookups of missing names, and requests for archived streams whose table is cached, pass the same check.
 
-**Test.** [`waiting_appends_block_creations.py`](../../tests/known-bugs/slow/waiting_appends_block_creations.py) is expected to fail. The bug showed in its one run at 4966cee3: 79 of 500 creations failed.
+**Fix** (bdd89f44). Requests whose lookup waits for the bucket move to a [cold budget](../cold-waits.md), so the local one holds only lookups that need no object.
+
+**Cost.** Up to twice the memory for lookups.
+
+**Test.** The simulator's scenario `archive-stall-flood` fails without the fix. In the tester's script, 0 of 500 creations failed.
