@@ -2,9 +2,11 @@
 
 import asyncio
 import math
+import sys
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import closing, nullcontext, suppress
 
+import anyio
 import httpx
 import pytest
 from support import collect_text
@@ -19,6 +21,7 @@ from tailwater import (
     TailwaterError,
 )
 from tailwater._barriers import get_barriers
+from tailwater._running_producers import poll_until
 
 pytestmark = pytest.mark.anyio
 TIMEOUT_PATH = "tailwater._barriers.UNUSED_PRODUCER_TIMEOUT_SECONDS"
@@ -381,3 +384,157 @@ def test_blocking_read_excludes_only_values_of_cancelled_task(
             runner.run(resume_producer())
         assert read_blocking(client, name) == ("value" if is_running else "")
         assert not get_barriers(name)
+
+
+async def cancel_with_task(call: Awaitable[object], arrival: asyncio.Event) -> None:
+    task = asyncio.ensure_future(call)
+    await arrival.wait()
+    task.cancel()
+
+
+async def cancel_with_wait_for(call: Awaitable[object], arrival: asyncio.Event) -> None:
+    """Python 3.11 runs `call` in another task."""
+    await cancel_with_task(asyncio.wait_for(call, 300), arrival)
+
+
+async def cancel_with_scope(call: Awaitable[object], arrival: asyncio.Event) -> None:
+    """A cancel scope also cancels each later `await`, such as that of `__aexit__`."""
+
+    async def await_call() -> None:
+        await call
+
+    async with anyio.create_task_group() as tasks:
+        tasks.start_soon(await_call)
+        await arrival.wait()
+        tasks.cancel_scope.cancel()
+
+
+async def exit_block(producer: AsyncProducer[str | bytes]) -> None:
+    async with producer:
+        pass
+
+
+async def submit_and_exit_block(producer: AsyncProducer[str | bytes]) -> None:
+    async with producer:
+        await producer.submit("late")
+
+
+async def append_in_block(producer: AsyncProducer[str | bytes]) -> None:
+    async with producer:
+        await producer.append("late")
+
+
+CancelCall = Callable[[Awaitable[object], asyncio.Event], Awaitable[None]]
+ClosingCall = Callable[[AsyncProducer[str | bytes]], Awaitable[object]]
+CANCEL_CALLS = [cancel_with_task, cancel_with_wait_for, cancel_with_scope]
+CLOSING_CALLS = [AsyncProducer.close, exit_block, submit_and_exit_block, append_in_block]
+
+
+@pytest.mark.parametrize("is_bound", [True, False])
+@pytest.mark.parametrize("cancel_call", CANCEL_CALLS)
+@pytest.mark.parametrize("close_stream", CLOSING_CALLS)
+async def test_fence_excludes_cancelled_closure(
+    handles: tuple[AsyncStream, AsyncStream],
+    transport: GatedTransport,
+    close_stream: ClosingCall,
+    cancel_call: CancelCall,
+    is_bound: bool,
+) -> None:
+    stream, other_stream = handles
+    if not is_bound:
+        transport.is_delayed = lambda request: "incarnation" in request.url.params
+    producer = stream.create_producer()
+    await cancel_call(close_stream(producer), transport.arrival)
+    await other_stream.fence_appends()
+    successor = other_stream.create_producer()
+    await successor.append("successor")
+    transport.release.set()
+    await poll_until(
+        lambda: not (producer._batcher.unfinished_count or producer._head.connection.cluster.closing_tasks),
+        math.inf,
+    )
+    page = await other_stream.read_text_page()
+    assert (page.data, page.close_reason) == ("successor", None)
+
+
+@pytest.mark.parametrize("cancel_call", CANCEL_CALLS)
+@pytest.mark.parametrize("close_stream", CLOSING_CALLS)
+async def test_read_waits_for_cancelled_closure(
+    handles: tuple[AsyncStream, AsyncStream],
+    transport: GatedTransport,
+    close_stream: ClosingCall,
+    cancel_call: CancelCall,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    # A read must not exclude the closure of a block, which ends the stream for its readers.
+    monkeypatch.setattr(TIMEOUT_PATH, 60 if close_stream is AsyncProducer.close else 0)
+    stream, other_stream = handles
+    await cancel_call(close_stream(stream.create_producer()), transport.arrival)
+    transport.is_delayed = lambda request: "stream-closed" in request.headers
+    if close_stream in (submit_and_exit_block, append_in_block):
+        value_release, transport.release = transport.release, asyncio.Event()
+        value_release.set()
+
+    async def read_close_reason() -> str:
+        return str((await other_stream.read_text_page()).close_reason)
+
+    expected_reason = "cancelled" if close_stream is append_in_block else "completed"
+    assert await read_during_delay(read_close_reason(), transport) == expected_reason
+    assert not get_barriers(stream.name)
+
+
+async def test_fail_producer_after_excluded_closure(
+    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport
+) -> None:
+    producer = handles[0].create_producer()
+    await cancel_with_task(producer.close(), transport.arrival)
+    assert (await handles[1].read_text_page()).close_reason is None
+    transport.release.set()
+    for _ in range(2):
+        with pytest.raises(TailwaterError, match="producer_cancelled"):
+            await producer.close()
+    assert (await handles[1].read_text_page()).close_reason is None
+
+
+async def test_closure_of_running_producer_adopts_barrier(
+    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport
+) -> None:
+    task = asyncio.create_task(handles[0].create_producer().close())
+    await transport.arrival.wait()
+    await handles[1].fence_appends()
+    transport.release.set()
+    assert (await task).close_reason == "completed"
+
+
+@pytest.mark.parametrize("cancel_call", CANCEL_CALLS)
+async def test_fence_excludes_append_after_each_kind_of_cancellation(
+    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport, cancel_call: CancelCall
+) -> None:
+    producer = handles[0].create_producer()
+    await cancel_call(producer.append("cancelled"), transport.arrival)
+    await handles[1].fence_appends()
+    transport.release.set()
+    with pytest.raises(TailwaterError, match="producer_cancelled"):
+        await producer.flush()
+
+
+@pytest.mark.xfail(
+    sys.version_info < (3, 12), reason="see journal/bugs/wait-for-hides-cancelled-task.md", strict=True
+)
+async def test_fence_excludes_value_submitted_through_wait_for(
+    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport
+) -> None:
+    producer, submission = handles[0].create_producer(), asyncio.Event()
+
+    async def submit_and_sleep() -> None:
+        await asyncio.wait_for(producer.submit("submitted"), 300)
+        await transport.arrival.wait()
+        submission.set()
+        await asyncio.Event().wait()
+
+    await cancel_with_task(submit_and_sleep(), submission)
+    await handles[1].fence_appends()
+    transport.release.set()
+    with suppress(TailwaterError):
+        await producer.flush()
+    assert await read_text(handles[1]) == ""

@@ -44,6 +44,8 @@ class Cancellation:
     append_count: int
     """The number of appends at the last cancellation."""
     acknowledged_count: int
+    has_closure: bool = False
+    """Whether a closure had no outcome at the last cancellation. It counts as the last of the values."""
     is_stopped: bool = False
     """Whether the producer has failed, or a read or `fence_appends` has decided to exclude its values."""
 
@@ -216,7 +218,9 @@ async def wait_for_cancelled_values(cancellation: Cancellation, connection: Conn
     """Returns when the values are acknowledged, or `cancellation.is_stopped` is set."""
     # Later cancellations must not prolong the wait.
     append_count, state = cancellation.append_count, connection.create_retry_state()
-    while cancellation.acknowledged_count < append_count and not cancellation.is_stopped:
+    while not cancellation.is_stopped and (
+        cancellation.acknowledged_count < append_count or cancellation.has_closure
+    ):
         is_overdue = time.monotonic() - state.start_time > min(UNUSED_PRODUCER_TIMEOUT_SECONDS, state.timeout)
         if not can_loop_run(cancellation.loop) or (is_overdue and not cancellation.is_in_use()):
             cancellation.is_stopped = True

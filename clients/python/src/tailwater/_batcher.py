@@ -54,8 +54,12 @@ MAX_ITEM_OVERHEAD_BYTES = len(ITEM_FORMAT % (b"", 2**53, 2**23, b""))
 class AppendHead:
     """The stream and the headers that a producer's appends share."""
 
-    def __init__(self, connection: Connection, headers: dict[str, str]) -> None:
+    def __init__(
+        self, connection: Connection, headers: dict[str, str], producer_head: "AppendHead | None" = None
+    ) -> None:
         self.connection = connection
+        self.producer_head = producer_head
+        """For a closure, the head of its producer's appends, whose cancellation applies to it too."""
         self.cancellation_barrier: PendingBarrier | None = None
         """Set from the cancellation of a producer's call until its values so far have an outcome."""
         self.tentative_cancellation: object | None = None
@@ -72,6 +76,10 @@ class AppendHead:
         self.headers = headers
         stored_name = get_stored_name(self.connection.name)
         self.line_prefix = json.dumps({"stream": stored_name, **headers}).encode()[:-1]
+
+    def raise_barrier_index(self, index: int) -> None:
+        if index > (parse_barrier_index(self.headers) or 0):
+            self.set_headers(self.headers | {"stream-barrier-index": str(index)})
 
 
 class Append:
@@ -124,9 +132,11 @@ class Append:
             return False
         index = parse_barrier_index(error.headers) or 0
         if index > (parse_barrier_index(self.head.headers) or 0):
-            if self.head.cancellation_barrier:
-                return self.head.tentative_cancellation is not None
-            self.head.set_headers(self.head.headers | {"stream-barrier-index": str(index)})
+            producer_head = self.head.producer_head or self.head
+            if producer_head.cancellation_barrier:
+                return producer_head.tentative_cancellation is not None
+            self.head.raise_barrier_index(index)
+            producer_head.raise_barrier_index(index)
         previous_index, self.reported_barrier_index = self.reported_barrier_index, index
         return index > previous_index
 

@@ -6,7 +6,8 @@ permanent.
 
 The cancellation of a call interrupts no request, but its caller may next read the stream and append the
 missing values. Until the values so far are acknowledged, the producer therefore has a pending barrier, which
-such a read waits for or sends, and fails at any barrier instead of adopting its index.
+such a read waits for or sends, and fails at any barrier instead of adopting its index. A closure
+that was requested before the cancellation counts as the last of those values.
 """
 
 import asyncio
@@ -127,6 +128,9 @@ class AsyncProducer(Generic[T]):
         # Without that option, the error of all values after a refused one.
         self._gap_error: TailwaterError | None = None
         self._is_closing = False
+        # The closures without an outcome, including that of a `with` block which still flushes.
+        self._closure_count = 0
+        self._closure_waiter_count = 0
         # Any other producer may write to a later incarnation, with another writer timeout.
         self._creation = creation if self._is_bound else None
         self._renewer: Renewer | None = None
@@ -200,11 +204,22 @@ class AsyncProducer(Generic[T]):
             self._stop_renewals()
         if self._gap_error and reason == "completed":
             raise self._gap_error
-        return await self._send_closure(reason)
+        return await self._wait_for_closure(reason)
+
+    async def _wait_for_closure(self, reason: CloseReason) -> Closure:
+        self._closure_waiter_count += 1
+        try:
+            return await self._send_closure(reason)
+        finally:
+            self._closure_waiter_count -= 1
 
     async def _send_closure(self, reason: CloseReason) -> Closure:
         def apply_outcome() -> None:
             append.exclude_attempts()
+            if append.error and self._is_excluded_by(append.error):
+                append.error = build_cancellation_error()
+                self._record_failure(append.error)
+            self._finish_closure()
             completion.set()
 
         await self._complete_binding()
@@ -212,14 +227,38 @@ class AsyncProducer(Generic[T]):
             # The closure reports its own refusals, and its token need not allow a keep-alive.
             with suppress(ResponseError):
                 await self._claim_epoch()
-        head = AppendHead(self._head.connection, self._head.headers | build_close_headers(reason))
+        if self._has_cancelled_closure():
+            if self._has_excluded_values():
+                raise build_cancellation_error()
+        elif self._error:
+            # The failure has started that barrier, and this closure was requested after the cancellation.
+            self._head.cancellation_barrier = None
+        head = AppendHead(self._head.connection, self._head.headers | build_close_headers(reason), self._head)
         completion = asyncio.Event()
         append = Append(head, self._acknowledged_count, b"", apply_outcome)
+        self._start_closure()
         self._batcher.send_append(append)
-        await completion.wait()
+        await self._wait_as_caller(completion.wait())
         if append.error:
             raise append.error
         return self._parse_own_closure(append.response_headers)
+
+    def _start_closure(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._closure_count += 1
+
+    def _finish_closure(self) -> None:
+        self._closure_count -= 1
+        if self._closure_count or not (self._cancellation and self._cancellation.has_closure):
+            return
+        if self._error:
+            self._start_cancellation_barrier()
+        else:
+            self._cancellation.has_closure = False
+            self._update_cancellation()
+
+    def _has_cancelled_closure(self) -> bool:
+        return self._cancellation is not None and self._cancellation.has_closure
 
     async def _claim_epoch(self) -> None:
         """In an epoch that another producer uses, a node would acknowledge new bytes as duplicates."""
@@ -255,11 +294,19 @@ class AsyncProducer(Generic[T]):
     async def __aexit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, _: TracebackType | None
     ) -> None:
+        def finish_block(task: asyncio.Task[None]) -> None:
+            self._finish_closure()
+            # A cancelled caller does not retrieve the error of the exclusion that it has asked for.
+            if self._has_excluded_values() and not task.cancelled():
+                task.exception()
+
         # A cancellation must not skip the closure, and a cancel scope of anyio cancels every `await`.
         task = asyncio.create_task(self._close_after_block(error))
         closing_tasks = self._head.connection.cluster.closing_tasks
         closing_tasks.add(task)
         task.add_done_callback(closing_tasks.discard)
+        self._start_closure()
+        task.add_done_callback(finish_block)
         await self._wait_as_caller(asyncio.shield(task))
 
     async def _close_after_block(self, error: BaseException | None) -> None:
@@ -270,9 +317,10 @@ class AsyncProducer(Generic[T]):
             await self.close(reason)
         except TailwaterError:
             if self._has_refused_value() or (self._gap_error and not self._error):
-                is_excluded = isinstance(self._error, TailwaterError) and self._error.code == CANCELLED_CODE
                 with suppress(TailwaterError):
-                    await self._send_closure(reason if is_excluded and error else "failed")
+                    await self._wait_for_closure(
+                        reason if self._has_excluded_values() and error else "failed"
+                    )
             # The body's exception is the cause, so it takes precedence over an error of `close`.
             if error is None:
                 raise
@@ -281,6 +329,9 @@ class AsyncProducer(Generic[T]):
         """Whether the refusal of one append has failed the producer. Its sequence number is then unused."""
         if isinstance(self._error, ResponseError):
             return self._error.status in (400, 413) or self._error.code == "content_type_mismatch"
+        return self._has_excluded_values()
+
+    def _has_excluded_values(self) -> bool:
         return isinstance(self._error, TailwaterError) and self._error.code == CANCELLED_CODE
 
     def _enqueue_value(self, value: T) -> None:
@@ -390,7 +441,7 @@ class AsyncProducer(Generic[T]):
             await self._wait_as_caller(future)
         return self.acknowledged_offset
 
-    async def _wait_as_caller(self, operation: Awaitable[None]) -> None:
+    async def _wait_as_caller(self, operation: Awaitable[object]) -> None:
         """Registers a barrier for the unacknowledged values if the calling task is cancelled."""
         try:
             await operation
@@ -403,15 +454,20 @@ class AsyncProducer(Generic[T]):
         if self._last_task and self._last_task.cancelling() > self._last_cancellation_count:
             self._record_cancellation()
 
+    def _may_store_more(self) -> bool:
+        return self._closure_count > 0 or (bool(self._appends) and not self._error)
+
     def _record_cancellation(self) -> None:
-        head, append_count = self._head, self._append_count
-        if not (self._appends and self._loop) or self._error:
+        head, append_count, has_closure = self._head, self._append_count, self._closure_count > 0
+        if not (self._may_store_more() and self._loop):
             return
         head.tentative_cancellation = None
         if self._cancellation and head.cancellation_barrier:
-            self._cancellation.append_count = append_count
+            self._cancellation.append_count, self._cancellation.has_closure = append_count, has_closure
             return
-        self._cancellation = Cancellation(self._loop, self._is_in_use, append_count, self._acknowledged_count)
+        self._cancellation = Cancellation(
+            self._loop, self._is_in_use, append_count, self._acknowledged_count, has_closure
+        )
         head.cancellation_barrier = register_barrier(
             head.connection, parse_incarnation(head.headers), cancellation=self._cancellation
         )
@@ -420,7 +476,7 @@ class AsyncProducer(Generic[T]):
         """Lets a read exclude the attempts so far. They are retried unless a cancellation arrives."""
         head, read_id = self._head, object()
         is_cancelled = head.cancellation_barrier and not head.tentative_cancellation
-        if not (self._appends and self._loop) or self._error or is_cancelled:
+        if not (self._may_store_more() and self._loop) or self._error or is_cancelled:
             return
 
         def check_cancellation() -> None:
@@ -440,7 +496,9 @@ class AsyncProducer(Generic[T]):
 
     def _is_in_use(self) -> bool:
         """Whether a `with` block is open, or a call waits for an acknowledgement."""
-        return self._renewer is not None or any(not future.cancelled() for _, future in self._waiters)
+        if self._renewer or self._closure_waiter_count:
+            return True
+        return any(not future.cancelled() for _, future in self._waiters)
 
     def _start_appends(self) -> None:
         while self._started_count < len(self._appends) and self._can_send() and not self._error:
@@ -467,17 +525,26 @@ class AsyncProducer(Generic[T]):
             self._acknowledged_count += 1
             self._started_count -= 1
         self._head.acknowledged_count = self._acknowledged_count
-        if (barrier := self._head.cancellation_barrier) and self._cancellation:
-            self._cancellation.acknowledged_count = self._acknowledged_count
-            if self._acknowledged_count >= self._cancellation.append_count:
-                remove_barrier(barrier)
-                self._head.cancellation_barrier = None
+        if self._head.cancellation_barrier:
+            self._update_cancellation()
         if appends:
             if (error := appends[0].error) and not self._error:
                 self._apply_error(appends[0], error)
             self._start_appends()
         if self._waiters:
             self._wake_waiters()
+
+    def _update_cancellation(self) -> None:
+        """Removes its barrier once the cancelled values and closure have their outcomes."""
+        if (barrier := self._head.cancellation_barrier) and (cancellation := self._cancellation):
+            cancellation.acknowledged_count = self._acknowledged_count
+            if self._acknowledged_count >= cancellation.append_count and not cancellation.has_closure:
+                remove_barrier(barrier)
+                self._head.cancellation_barrier = None
+
+    def _is_excluded_by(self, error: Exception) -> bool:
+        is_stale = isinstance(error, ResponseError) and error.code == "stale_barrier_index"
+        return is_stale and self._cancellation is not None
 
     def _apply_error(self, append: Append, error: Exception) -> None:
         is_gap = isinstance(error, ResponseError) and error.code in SEQUENCE_GAP_CODES
@@ -487,8 +554,7 @@ class AsyncProducer(Generic[T]):
             append.may_overtake, append.error, append.retry_state = False, None, state
             self._batcher.send_append(append)
         else:
-            is_excluded = isinstance(error, ResponseError) and error.code == "stale_barrier_index"
-            self._record_failure(build_cancellation_error() if is_excluded and self._cancellation else error)
+            self._record_failure(build_cancellation_error() if self._is_excluded_by(error) else error)
             # If the first unacknowledged append can never be stored, neither can its successors.
             append.exclude_attempts()
 
@@ -497,11 +563,14 @@ class AsyncProducer(Generic[T]):
         self._stop_renewals()
         for append in self._appends:
             append.is_abandoned = True
+        self._start_cancellation_barrier()
+        self._wake_waiters()
+
+    def _start_cancellation_barrier(self) -> None:
         if self._cancellation:
             self._cancellation.is_stopped = True
         if barrier := self._head.cancellation_barrier:
             start_barrier(self._head.connection, barrier)
-        self._wake_waiters()
 
     def _stop_renewals(self) -> None:
         if self._renewer:
