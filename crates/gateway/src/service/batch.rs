@@ -72,9 +72,10 @@ impl RequestDispatcher {
         let budgets = &self.service.metrics.budgets;
         let budget = if class == ClientClass::LowRate { &budgets.uploads } else { &budgets.bulk_uploads };
         let Some(reservation) = budget.try_reserve_bytes((items.len() + 1) * RESULT_BYTES) else {
-            self.report_delayed_items(&items);
             let problem = Problem::new(ErrorCode::Overloaded, "too many batches are in progress");
-            return Err(self.service.delay_write_retry(problem));
+            let problem = self.service.delay_write_retry(problem);
+            self.service.report_refused_batch(&items, &problem);
+            return Err(problem);
         };
         let (reservation, (sender, mut lines)) =
             (Rc::new(RefCell::new(BatchMemory { results: reservation, permit })), mpsc::unbounded_channel());
@@ -147,10 +148,10 @@ impl RequestDispatcher {
     ) {
         let mut reserved_count = items.len();
         let (mut appends, timeout) = (Vec::with_capacity(items.len()), deadline.get_remaining_time());
-        let (mut lines, mut shed_indexes, mut refusal_delay) = (Vec::new(), Vec::new(), Duration::ZERO);
+        let (mut lines, mut shed_items, mut refusal_delay) = (Vec::new(), Vec::new(), Duration::ZERO);
         for (index, item) in (first_index..).zip(items) {
             if let Some(delay) = self.service.shed_item(&item, class) {
-                shed_indexes.push(index);
+                shed_items.push((index, item.ok().map(|(head, _)| (head.name, true))));
                 refusal_delay = refusal_delay.max(delay);
                 continue;
             }
@@ -162,9 +163,10 @@ impl RequestDispatcher {
         let mut refusal_timer = std::pin::pin!(tokio::time::sleep(refusal_delay));
         let mut response_end = std::pin::pin!(sender.closed());
         std::future::poll_fn(|context| {
-            if !shed_indexes.is_empty() && refusal_timer.as_mut().poll(context).is_ready() {
-                shed_indexes.drain(..).for_each(|index| {
-                    self.record_result(index, Err(self.service.refuse_shed_write()), &mut lines)
+            if !shed_items.is_empty() && refusal_timer.as_mut().poll(context).is_ready() {
+                shed_items.drain(..).for_each(|(index, stream)| {
+                    let problem = self.service.refuse_shed_write().set_renewed_stream(stream);
+                    self.record_result(index, Err(problem), &mut lines)
                 });
             }
             // Results arrive in a few bursts, so polling all items is cheaper than a waker for each.
@@ -182,7 +184,7 @@ impl RequestDispatcher {
             if !lines.is_empty() {
                 _ = sender.send(hold_lines(std::mem::take(&mut lines)));
             }
-            let pending_count = appends.len() + shed_indexes.len();
+            let pending_count = appends.len() + shed_items.len();
             // One item of a group without a leader must not hold the memory of all others.
             if pending_count <= reserved_count / 4 {
                 let reservation = &mut reservation.borrow_mut().results;
@@ -191,7 +193,7 @@ impl RequestDispatcher {
                 reservation.shrink_to(byte_count);
                 reserved_count = pending_count;
                 appends.shrink_to_fit();
-                shed_indexes.shrink_to_fit();
+                shed_items.shrink_to_fit();
             }
             if pending_count == 0 { Poll::Ready(()) } else { response_end.as_mut().poll(context) }
         })

@@ -8,9 +8,12 @@ use tailwater_router::UnnamedWait;
 use tailwater_types::StreamName;
 
 use super::StreamService;
+use super::authorization::{authorize_batch, authorize_tails};
 use super::dispatch::Route;
 use super::token_queue::TokenUse;
+use crate::protocol::batch::{BatchItem, parse_batch};
 use crate::protocol::extended::ExtendedRequest;
+use crate::protocol::multi_tail::{MultiTailQuery, parse_tail_requests};
 use crate::protocol::problem::Problem;
 use crate::protocol::request::{AppendHead, ReadMode, StreamRequest};
 
@@ -96,6 +99,29 @@ impl StreamService {
     /// Reports a request that does not execute.
     pub(super) fn report_refused_head(&self, route: &Route, problem: &Problem) {
         visit_renewed_streams(route, |stream| self.report_refusal(stream, problem));
+    }
+
+    pub(super) fn report_refused_batch(&self, items: &[BatchItem], problem: &Problem) {
+        items.iter().flatten().for_each(|(head, _)| self.report_refusal(Some((&head.name, true)), problem));
+    }
+
+    /// Like [`Self::report_refused_head`], for the streams that `body` names and the request's token allows.
+    pub(super) fn report_refused_items(&self, route: &Route, body: &[u8], problem: &Problem) {
+        match route {
+            Route::Batch(grant) => {
+                let items =
+                    parse_batch(body).ok().and_then(|items| authorize_batch(grant.clone(), items).ok());
+                self.report_refused_batch(&items.unwrap_or_default(), problem);
+            }
+            Route::MultiTail(MultiTailQuery { grant: Some(grant), .. }) => {
+                let items = authorize_tails(grant, parse_tail_requests(body).unwrap_or_default());
+                items
+                    .iter()
+                    .flatten()
+                    .for_each(|(name, _)| self.report_refusal(Some((name, false)), problem));
+            }
+            _ => self.report_refused_head(route, problem),
+        }
     }
 
     /// Reports a request whose token was not verified. Anybody could keep a stream alive in this way, so it does not

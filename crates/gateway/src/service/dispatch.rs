@@ -63,7 +63,9 @@ pub struct ParsedRequest {
     /// Absent if the route needs no token.
     grant: Option<Rc<Grant>>,
     /// What `route` is charged for the values of the head.
-    head_charge_bytes: usize,
+    pub head_charge_bytes: usize,
+    /// Whether its refusal has been reported with the names in its body.
+    is_refusal_reported: bool,
     /// The connection's other writes in progress.
     write_count: usize,
     /// Present if the request is shed.
@@ -115,6 +117,10 @@ impl ParsedRequest {
             || matches!(self.route, Ok(Route::MultiTail(_)))
     }
 
+    pub fn names_streams_in_body(&self) -> bool {
+        matches!(self.route, Ok(Route::Batch(_) | Route::MultiTail(_)))
+    }
+
     /// The items of a batch are recorded when it is parsed.
     fn record_load(&self, sampler: &LoadSampler, body_bytes: usize) {
         match &self.route {
@@ -153,6 +159,7 @@ impl From<Problem> for ParsedRequest {
             grant: None,
             write_count: 0,
             refusal_delay: None,
+            is_refusal_reported: false,
             queue_time: Duration::ZERO,
             options: ResponseOptions::default(),
             trace: None,
@@ -194,6 +201,7 @@ impl RequestDispatcher {
             grant: None,
             write_count: 0,
             refusal_delay: None,
+            is_refusal_reported: false,
             queue_time: Duration::ZERO,
         };
         match needs_token.then(|| guard.authenticate_request(&credentials)) {
@@ -283,6 +291,12 @@ impl RequestDispatcher {
         self.service.begin_unnamed_wait(request.route.as_ref().ok()?)
     }
 
+    /// Tells the leaders of the streams in `body` that `request` is refused with `problem`.
+    pub fn report_refused_body(&self, request: &mut ParsedRequest, body: &[u8], problem: &Problem) {
+        request.route.iter().for_each(|route| self.service.report_refused_items(route, body, problem));
+        request.is_refusal_reported = true;
+    }
+
     /// Answers `request`. `body` is the complete body with the request's permit, or why the request cannot execute.
     pub fn start_response(
         self: &Rc<Self>,
@@ -307,7 +321,7 @@ impl RequestDispatcher {
                 response
             });
         }
-        if let (Ok(route), Err(problem)) = (&request.route, &body) {
+        if let (Ok(route), Err(problem), false) = (&request.route, &body, request.is_refusal_reported) {
             self.service.report_refused_head(route, problem);
         }
         if let Ok(Route::Stream(StreamRequest::Append(head))) = &mut request.route {

@@ -83,7 +83,9 @@ impl StreamService {
         self.router.submit_write_with_timeout(name.clone(), operation, condition, class, timeout).map(
             move |(outcome, timing)| {
                 let server_timing = self.record_timing(&name, start_time.elapsed(), timing, trace.as_deref());
-                let mut head = self.describe_append(outcome?, byte_count, sequence, server_timing)?;
+                let outcome =
+                    outcome.map_err(|error| Problem::from(error).set_renewed_stream(Some((name, true))))?;
+                let mut head = self.describe_append(outcome, byte_count, sequence, server_timing)?;
                 head.route_hint = self.router.find_remote_hint(timing.leader);
                 if is_producer_keep_alive {
                     head.expected_sequence =

@@ -11,6 +11,7 @@ use tailwater_router::UnnamedWait;
 use tailwater_types::cpu_cache::prefetch_value;
 
 use super::admission::Admission;
+use super::refusal::RefusedRequest;
 use super::response_head::{DateCache, write_response_head};
 use super::unverified::UnverifiedRequest;
 use super::upload::Upload;
@@ -87,6 +88,7 @@ pub enum Exchange {
     Vacant,
     Verifying(Box<UnverifiedRequest>),
     Receiving(Box<IncomingRequest>),
+    Refusing(Box<RefusedRequest>),
     Executing(LocalBoxFuture<'static, Response>),
     Sending(OutgoingBody),
 }
@@ -150,18 +152,18 @@ impl Exchange {
             head.fields.iter_fields(),
             &shared.client,
         );
-        if let Err(problem) = admission.admit_path(&dispatcher.service.config, path) {
-            let Some(verification) = verification else {
-                return Self::execute_request(shared, request, Err(problem));
-            };
-            dispatcher.finish_verification(&mut request, verification.token_use, Err(problem));
-            return Self::admit_request(shared, admission, request, BodyHead::IGNORED, write_count);
-        }
         let body_head = BodyHead {
             is_ignored: matches!(method, "GET" | "HEAD"),
             declared_length: head.content_length,
             expects_continue: head.expects_continue,
         };
+        if let Err(problem) = admission.admit_path(&dispatcher.service.config, path) {
+            let Some(verification) = verification else {
+                return Self::refuse_request(shared, request, body_head, problem);
+            };
+            dispatcher.finish_verification(&mut request, verification.token_use, Err(problem));
+            return Self::admit_request(shared, admission, request, BodyHead::IGNORED, write_count);
+        }
         match verification {
             None => Self::admit_request(shared, admission, request, body_head, write_count),
             Some(verification) => {
@@ -182,13 +184,14 @@ impl Exchange {
         shared: &RequestContext,
         admission: &mut Admission,
         mut request: ParsedRequest,
-        BodyHead { is_ignored, declared_length, expects_continue }: BodyHead,
+        body_head: BodyHead,
         write_count: usize,
     ) -> Self {
+        let BodyHead { is_ignored, declared_length, expects_continue } = body_head;
         if request.is_live_read()
             && let Err(problem) = admission.admit_live_read(&shared.dispatcher.service, request.subject_id)
         {
-            return Self::execute_request(shared, request, Err(problem));
+            return Self::refuse_request(shared, request, body_head, problem);
         }
         let admission =
             shared.dispatcher.admit_request(&mut request, &shared.client, write_count, declared_length);
@@ -202,8 +205,35 @@ impl Exchange {
                 expects_continue,
                 unnamed_wait: None,
             })),
-            Err(problem) => Self::execute_request(shared, request, Err(problem)),
+            Err(problem) => Self::refuse_request(shared, request, body_head, problem),
         }
+    }
+
+    #[cold]
+    fn refuse_request(
+        shared: &RequestContext,
+        request: ParsedRequest,
+        body_head: BodyHead,
+        problem: Problem,
+    ) -> Self {
+        if !problem.is_overload() || !request.names_streams_in_body() || body_head.expects_continue {
+            return Self::execute_request(shared, request, Err(problem));
+        }
+        let mut exchange =
+            Self::Refusing(Box::new(RefusedRequest::new(request, problem, shared.client.get_budgets())));
+        // This reserves its memory.
+        exchange.receive_body(shared, &[]);
+        exchange
+    }
+
+    /// Leaves [`Self::Refusing`].
+    fn finish_refusal(&mut self, shared: &RequestContext, is_body_complete: bool) {
+        let Self::Refusing(refused) = std::mem::replace(self, Self::Vacant) else { unreachable!() };
+        let RefusedRequest { mut request, problem, body, .. } = *refused;
+        if is_body_complete {
+            shared.dispatcher.report_refused_body(&mut request, &body, &problem);
+        }
+        *self = Self::execute_request(shared, request, Err(problem));
     }
 
     /// Leaves [`Self::Verifying`] once the token is verified or refused.
@@ -225,6 +255,7 @@ impl Exchange {
         *self = Self::admit_request(shared, admission, request, body_head, write_count);
         match body {
             Some((bytes, _reservation)) => self.receive_body(shared, &bytes),
+            None if matches!(self, Self::Refusing(_)) => self.finish_refusal(shared, false),
             None => self.finish_upload(shared, Err(refuse_token())),
         }
         if let Some(result) = body_result {
@@ -245,7 +276,7 @@ impl Exchange {
         match self {
             Self::Vacant | Self::Sending(_) => false,
             Self::Receiving(incoming) => incoming.expects_continue || incoming.upload.needs_credit(),
-            Self::Verifying(_) | Self::Executing(_) => true,
+            Self::Verifying(_) | Self::Refusing(_) | Self::Executing(_) => true,
         }
     }
 
@@ -269,7 +300,7 @@ impl Exchange {
         match self {
             Self::Verifying(unverified) => unverified.is_upload_paused(),
             Self::Receiving(incoming) => incoming.upload.is_paused(),
-            Self::Vacant | Self::Executing(_) | Self::Sending(_) => false,
+            Self::Vacant | Self::Refusing(_) | Self::Executing(_) | Self::Sending(_) => false,
         }
     }
 
@@ -280,6 +311,10 @@ impl Exchange {
             self.finish_upload(shared, Err(problem));
         } else if let Self::Verifying(unverified) = self {
             unverified.add_bytes(bytes);
+        } else if let Self::Refusing(refused) = self
+            && !refused.try_add_bytes(bytes)
+        {
+            self.finish_refusal(shared, false);
         }
     }
 
@@ -288,6 +323,7 @@ impl Exchange {
             |cause| Problem::new(ErrorCode::IncompleteBody, format!("the upload was aborted: {cause}"));
         match self {
             Self::Verifying(unverified) => unverified.end_body(result),
+            Self::Refusing(_) => self.finish_refusal(shared, result.is_ok()),
             _ => self.finish_upload(shared, result.map_err(reject_body)),
         }
     }
@@ -331,7 +367,7 @@ impl Exchange {
                 let is_stalled = outgoing.is_blocked && !session.is_waiting_for_turn(key);
                 outgoing.stall.count_tick(is_stalled, TICKS_PER_TIMEOUT)
             }
-            Self::Vacant | Self::Verifying(_) | Self::Executing(_) => false,
+            Self::Vacant | Self::Verifying(_) | Self::Refusing(_) | Self::Executing(_) => false,
         }
     }
 
@@ -363,6 +399,13 @@ impl Exchange {
                     return Progress::Pending;
                 };
                 self.finish_upload(shared, Err(problem));
+                self.advance_response(key, shared, context, responder)
+            }
+            Self::Refusing(refused) => {
+                if !refused.poll_timeout(context) {
+                    return Progress::Pending;
+                }
+                self.finish_refusal(shared, false);
                 self.advance_response(key, shared, context, responder)
             }
             Self::Executing(future) => {

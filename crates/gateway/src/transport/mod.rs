@@ -10,6 +10,7 @@ mod exchange;
 mod exchange_table;
 mod gateway;
 mod handshake_queue;
+mod refusal;
 mod response_head;
 mod unverified;
 mod upload;

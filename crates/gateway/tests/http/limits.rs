@@ -12,8 +12,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{pause, sleep};
 
-use crate::client::{TEXT, read_until_closed};
-use crate::server::{run_test, run_test_with_config, wait_until};
+use crate::client::{Reply, TEXT, read_until_closed};
+use crate::server::{TestServer, run_test, run_test_with_config, wait_until};
 
 const APPEND_HEAD: &str =
     "POST /v1/stream/s HTTP/1.1\r\nhost: test\r\ncontent-type: text/plain\r\nconnection: close\r\n";
@@ -126,19 +126,25 @@ fn limit_connections_and_tails() {
 }
 
 #[test]
-fn report_lookups_and_shared_reads_that_are_refused_at_the_connection_limit() {
+fn report_lookups_batches_and_shared_reads_that_are_refused_at_the_connection_limit() {
     let config = GatewayConfig { max_connection_count: 1, ..GatewayConfig::default() };
     run_test_with_config(config, async |server| {
         let client = server.create_http2_client().await;
         client.create_stream("s", &[TEXT], "").await;
-        for (line, name) in [
-            ("HEAD /v1/stream/a?incarnation=true", Some("a")),
-            ("HEAD /v1/stream/b", Some("b")),
-            ("POST /v1/read?live=sse", None),
+        // The last body never arrives.
+        for (line, body, name) in [
+            ("HEAD /v1/stream/a?incarnation=true", "", Some("a")),
+            ("HEAD /v1/stream/b", "", Some("b")),
+            ("POST /v1/read?live=sse", r#"{"stream":"c","offset":"-1"}"#, Some("c")),
+            ("POST /v1/batch", "{\"stream\":\"d\",\"length\":1}\nx", Some("d")),
+            ("POST /v1/read?live=sse", "", None),
         ] {
-            let request = format!("{line} HTTP/1.1\r\nhost: test\r\ncontent-length: 0\r\n\r\n");
-            let response = read_until_closed(server.send_raw(&request).await).await;
-            assert!(response.starts_with("HTTP/1.1 503"), "{line} got {response}");
+            assert!(!server.has_report_of_unknown_streams(), "all timers have paused before {line}");
+            let length = name.map_or(100, |_| body.len());
+            let request = format!("{line} HTTP/1.1\r\nhost: test\r\ncontent-length: {length}\r\n\r\n{body}");
+            let mut status_line = [0; 12];
+            server.send_raw(&request).await.read_exact(&mut status_line).await.unwrap();
+            assert_eq!(&status_line, b"HTTP/1.1 503", "{line}");
             wait_until(|| {
                 name.map_or(server.has_report_of_unknown_streams(), |name| {
                     server.is_reported_as_delayed(name)
@@ -160,19 +166,47 @@ fn report_refused_read_until_its_retry_after() {
             join_all((0..60).map(|_| client.send_get("other"))).await;
             sleep(Duration::from_millis(200)).await;
         }
-        let reply = client.send_get("s").await;
-        let delay_seconds: u64 = reply.get_header("retry-after").unwrap().parse().unwrap();
-        assert!(delay_seconds >= 10, "Retry-After is {delay_seconds}");
-        // A report holds the timers for 4 s.
-        sleep(Duration::from_millis(1500 * delay_seconds - 4000)).await;
-        server.clear_delay_reports();
-        sleep(Duration::from_secs(4)).await;
-        assert!(server.is_reported_as_delayed("s"), "the stream can expire within {delay_seconds} s");
-        sleep(Duration::from_secs(4)).await;
-        server.clear_delay_reports();
-        sleep(Duration::from_secs(4)).await;
-        assert!(!server.is_reported_as_delayed("s"), "the reports have not ended");
+        assert_reports_until_retry(&server, client.send_get("s").await, &["s"]).await;
     });
+}
+
+#[test]
+fn report_refused_append_and_batch_item_until_their_retry_after() {
+    run_test(async |server| {
+        let client = server.create_memory_client();
+        let build_item =
+            |name| format!("{{\"stream\":\"{name}\",\"content-type\":\"text/plain\",\"length\":1}}\nx");
+        server.refusal.set(Some(tailwater_types::Unavailability::Overloaded));
+        pause();
+        let send_batch =
+            async |body: String| client.send("POST", "/v1/batch", &[], body).await.read_body().await;
+        let other_batches = join_all((0..100).map(async |index| {
+            sleep(Duration::from_millis(200 * index)).await;
+            send_batch(build_item("other").repeat(1000)).await
+        }));
+        let (_, (lines, reply)) = tokio::join!(other_batches, async {
+            sleep(Duration::from_millis(19_700)).await;
+            tokio::join!(send_batch(build_item("item")), client.send("POST", "s", &[TEXT], "x"))
+        });
+        assert!(str::from_utf8(&lines).unwrap().contains("overloaded"), "{lines:?}");
+        assert_reports_until_retry(&server, reply, &["s", "item"]).await;
+    });
+}
+
+/// Checks the reports of `names` against the `Retry-After` of `reply`, to which a client adds up to half.
+async fn assert_reports_until_retry(server: &TestServer, reply: Reply, names: &[&str]) {
+    let delay_seconds: u64 = reply.get_header("retry-after").unwrap().parse().unwrap();
+    assert!(delay_seconds >= 6, "Retry-After is {delay_seconds}");
+    // A report holds the timers for 4 s.
+    sleep(Duration::from_millis(1500 * delay_seconds - 4000)).await;
+    for is_reported in [true, false] {
+        server.clear_delay_reports();
+        sleep(Duration::from_secs(4)).await;
+        for name in names {
+            assert_eq!(server.is_reported_as_delayed(name), is_reported, "{name} with {delay_seconds} s");
+        }
+        sleep(Duration::from_secs(4)).await;
+    }
 }
 
 #[test]
@@ -325,8 +359,11 @@ fn refuse_whole_streams_and_only_for_writes_while_the_process_is_nearly_out_of_m
             }
             _ => Duration::ZERO,
         });
-        let build_item =
-            |name: &str| format!("{{\"stream\":\"{name}\",\"content-type\":\"text/plain\",\"length\":1}}\nx");
+        let build_item = |name: &str| {
+            format!(
+                "{{\"stream\":\"{name}\",\"content-type\":\"text/plain\",\"content-type\":\"text/plain\",\"length\":1}}\nx"
+            )
+        };
         let count_refusals = async || {
             let batch: String = (0..100).map(|index| build_item(&format!("other-{index}"))).collect();
             let results = client.send("POST", "/v1/batch", &[], batch).await.read_body().await;

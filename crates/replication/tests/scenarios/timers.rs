@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tailwater_replication::{Job, NodeCondition};
+use tailwater_streams::archive::{ArchiveLookup, ArchiveState, DueTimes};
 use tailwater_streams::{Command, RowSource};
 use tailwater_types::{
     Answer, Append, Bytes, Create, Expiry, ForkStep, Incarnation, IncarnationCondition, Message,
@@ -972,6 +973,42 @@ fn fire_timer_while_batches_of_unknown_streams_are_refused() {
         cluster.advance_time(Duration::from_secs(2));
     }
     assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
+}
+
+/// Expected to fail. See "What remains" in journal/expiry-follows-state.md.
+#[test]
+#[should_panic(expected = "the timer has stopped")]
+fn fire_timer_while_a_name_is_refused_beside_an_overdue_archived_ttl() {
+    let (mut cluster, mut archive) = (TestCluster::create(), Box::<ArchiveState>::default());
+    (archive.archived_count, archive.due_times) = (1, DueTimes::ZERO);
+    cluster.restart_from_header(&tailwater_streams::GroupHeader {
+        archive: Some(archive),
+        ..Default::default()
+    });
+    let leader = cluster.wait_for_leader(&NODES);
+    let create = Create { expiry: Expiry::Retention, ..build_creation_with_short_ttl(Some(TIMEOUT_SECONDS)) };
+    cluster.send_request(leader, leader, build_write(Operation::Create(create)));
+    let Some(Job::LookUpArchive(ticket)) = cluster[leader].jobs.pop() else { panic!("expected a lookup") };
+    let lookup = ArchiveLookup { version: ticket.min_version, record: None };
+    cluster[leader].shard.complete_archive_lookup(ticket, Ok(lookup));
+    for _ in 0..2 * TIMEOUT_SECONDS {
+        let names = vec![build_name("archived")];
+        cluster.send_message(2, leader, Message::DelayedRequests { group: GROUP, is_write: false, names });
+        cluster.advance_time(Duration::from_secs(1));
+    }
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
+}
+
+/// Expected to fail. See "What remains" in journal/expiry-follows-state.md. The stream's `Expire` waits in a backlog.
+#[test]
+#[should_panic(expected = "the stream is still readable")]
+fn hide_stream_a_minute_after_its_retention_without_an_expiry_pass() {
+    let mut cluster = start_timer(Timer::Retention);
+    let condition = || NodeCondition { retention_ms: TIMEOUT.as_millis() as u64, ..Default::default() };
+    NODES.into_iter().for_each(|id| cluster[id].shard.set_condition(condition()));
+    cluster.advance_time(TIMEOUT + Duration::from_secs(61));
+    let reply = cluster.call_node(1, build_read("stream", false));
+    assert_eq!(reply, Reply::Read(Err(StreamError::NotFound)), "the stream is still readable");
 }
 
 /// Advances the time by `duration`, while the oldest unnamed wait of `node` has the age that `compute_wait` returns.
