@@ -3,14 +3,14 @@
 **Problem.** A leader took the absence of a report for proof that no node delayed a stream's request. But a report can
 [wait as long as the requests](bugs/reports-wait-in-congested-socket.md): it overtakes the node's own queue, and not the bytes in the socket.
 
-**Decision.** A report from a node, or a backlog on its link, makes a shard probe that node every 250 ms. Each of the node's workers answers, behind its earlier
-reports. So an answer proves that every request that waited 600 ms before the probe has been reported. The lowest such time is the shard's *watermark*, and its
+**Decision.** A shard with a short timer probes all members every 100 ms. A node is *delayed* while an answer is 200 ms overdue, and for 5 s after a report or a backlog on its link. Each of the node's workers answers, behind its earlier
+reports. So an answer proves that every request that waited 600 ms before the probe has been reported. The lowest such time of a delayed node is the shard's *watermark*, and its
 groups confirm no later [service time](service-clock.md). Their own count continues. A late report therefore still finds its stream alive and postpones it, and all
 other timers catch up with the next answer.
 
 ## Options
 
-Only the last one was built.
+Only the last two were built.
 
 | Option | Result |
 |---|---|
@@ -18,21 +18,34 @@ Only the last one was built.
 | A second connection for reports | Avoids the socket's buffer, and not the loss and backoff of TCP on a full uplink. Doubles the connections |
 | Followers pass their copies to the leader | They did get copies during each of the 19 traced gaps. That makes a gap rarer, and bounds nothing |
 | Postpone a reported stream by 25 s, until a release | Does not cover the first report of a stream |
-| Probe every node that has sent a request | It would also cover a sudden cut. Among 1,000 nodes, a pair exchanges 0.4 appends a second, and would add 4 probes with their answers |
-| **Probe only nodes that have shown congestion** | 0 of 60 timers fire in each of five runs, against 19 and 26 without it |
+| Probe only when a timer is due | It adds no load, but any entry fires the TTL of its stream, so each append would need a check on the leader |
+| Wait for the watermarks of all nodes, always | Every timer would be 0.7 s late, which is too coarse for a TTL of 1 s |
+| Use the age of heartbeats | Workers without groups send none, and their connections stall separately |
+| Probe only nodes that have shown congestion | 0 of 60 timers fire in each of five runs, against 19 and 26 without it. But a [sudden congestion](bugs/sudden-congestion-fires-timers.md) fires 54 of 200 |
+| **Probe all members, and wait only for delayed ones** | 0 of those 200 fire |
+
+## Unnamed waits
+
+Some requests wait without a name: a token before its verification, a batch before its body, and renewals that are too many. They either fired timers, or stopped the clock for as long as any
+of them waited. But each single wait ends. So an answer also has the age of its worker's oldest such wait, which sets the watermark back to that request's arrival. A wait counts for 4 s more, while its request
+completes or is reported by name. Timers are late by that age, however long the overload lasts, and a forged token keeps no stream alive.
+
+A router announces such waits to all nodes every 2 s, so that large clusters and its own node start probing at once. Before cluster version 9, it stops the clocks instead.
+A refusal is no such wait, because its client can retry without end.
 
 ## Rules in detail
 
 - Urgent messages keep their order on a link. Before, the newest went first, so an answer could have overtaken a report.
 - A link reset may have lost reports, which the router repeats. Answers count again only for probes from 600 ms after the reset.
 - A late report without names stops the clock, whose own count can be past a deadline by then. So no further time is confirmed until the clock runs again.
-- At a lag of 8 s, the clock stops too. A spread of over 10 s would make each append rewrite its stream's expiry row.
-- Probing ends when the watermark is 5 s past the last sign of congestion, or 25 s after that sign.
+- The clock gets at most 8 s ahead of the watermark, because a spread of over 10 s would make each append rewrite its stream's expiry row. With a constant lag of 16 s, it runs at half speed.
+- A link reset of a node that was not delayed counts as the end of its process. That node holds no timer until it sends again.
+- A congestion ends when the watermark is 5 s past the last sign of congestion, or 25 s after that sign.
 - A node that has answered no probe of the last 25 s [holds no timer](bugs/unanswered-probes-stop-all-timers.md), even if its reports keep arriving.
-- A shard sends at most 200 probes a second, so the interval grows beyond 50 congested nodes.
+- A shard sends at most 200 probes a second to congested nodes, and as many to the others. Beyond 20 members, it therefore notices a congestion 5 ms later for each.
 - Probes need cluster version 7, because an older node would never answer.
 
 ## Costs and limits
 
-While a node is probed, the shard's timers fire up to 0.9 s plus a round trip late. If that node crashes, they are up to 25 s late. An entry's time needs one more
-comparison. A node that is cut off without any earlier sign of congestion is not probed: it [looks like a crashed one](bugs/undetectable-stream-use.md).
+While a node is delayed, the shard's timers fire up to 0.7 s plus a round trip late. If it stays silent, they are up to 25 s late, because a paused or cut-off node
+[looks like a crashed one](bugs/undetectable-stream-use.md). An entry's time needs two more comparisons. The cost of the probes in a large cluster was not measured.

@@ -60,3 +60,6 @@ on release 0.3, without chat. That release was not run beside chat.
 
 - A backlog beyond the cluster's rate takes over a minute, and its streams stay readable until then. So do archived streams whose tables take longer to read.
 - While an archived TTL is overdue, because of a lost table or hours of a store outage, a client that keeps retrying a refused name pauses all timers of that group.
+
+Each has an expected failure in `crates/replication/tests/scenarios/timers.rs`, and no fix has been built. The second is no [bounded wait](delay-watermarks.md#unnamed-waits), and the refused stream has no row to postpone.
+It needs a replicated pause of archived TTLs alone, which lookups, listings and the revival scan would all have to apply.

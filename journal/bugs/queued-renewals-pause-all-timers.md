@@ -8,8 +8,9 @@
 
 **Fix** (dd75fc2). A queued renewal is reported only after a third of its TTL.
 
-**Open.** Timers still pause while thousands of renewals wait longer than that, as the tester showed with 30,000 tails and a TTL of 1 s. A worker sends 50,000 renewals
-a second, so by calculation that begins at about 19,000 streams for each second of TTL. Without the reports, tailed streams would expire. No further fix was tried.
+**Second fix** (8f57d667). Timers still paused while thousands of renewals waited longer than that, as with 30,000 tails and a TTL of 1 s. From cluster version 9 on, the oldest such renewal is an
+[unnamed wait](../delay-watermarks.md#unnamed-waits), and none is reported by name.
 
-**Test.** `report_no_queued_renewal_within_a_third_of_its_ttl` in `crates/router` fails without the fix.
-`pause_no_other_timers_beside_excess_renewals` there is expected to fail.
+**Cost.** All timers are then late by that wait plus 4 s. A worker sends 50,000 renewals a second, so by calculation 100,000 tails make that 6 s.
+
+**Tests.** `report_no_queued_renewal_within_a_third_of_its_ttl` and `pause_no_other_timers_beside_excess_renewals` in `crates/router` fail without their fixes.

@@ -1,18 +1,18 @@
-# A TTL fires while its reader's token waits for verification
-
-**Status: open** for some requests. The case that was found is fixed.
+# A TTL fired while its reader's token waited for verification
 
 **Found by** an independent tester (a model), on real processes.
 
 **How it showed.** While 14,000 readers connected with ES384 tokens, the readers of 20 streams with a TTL of 5 s all got 404 after about 10 s. Release 0.3 lost 9 of them.
 
-**Cause.** Only an authorized request pauses a stream's timers, because anybody could otherwise keep a stream alive. Idle tails go [last](../reader-admission.md).
+**Cause.** Only an authorized request paused a stream's timers, because anybody could otherwise keep a stream alive. Idle tails go [last](../reader-admission.md).
 
-**Fix** (1bece3b2). A tail of a stream whose TTL is below 2 minutes is verified early, like that of an active stream.
+**First fix** (1bece3b2, since removed). A tail of a stream with a TTL below 2 minutes was verified early. That covered no write, catch-up read or longer TTL, and such idle tails competed with active ones.
 
-**Cost.** Such idle tails compete with active ones. If all streams have so short a TTL, no reader goes first.
+**Fix** (8f57d667). Each waiting token is an [unnamed wait](../delay-watermarks.md#unnamed-waits), so no timer fires on the time since its arrival. That keeps no stream alive. A refused token is reported by name until its
+client's retry, unless most tokens of its queue are forged. The original case was not run again on processes.
 
-**What remains.** This follows from the code, and has no test. A timer can still fire while a request waits behind other early verifications, or if its TTL is longer but nearly over. So it can for a write or a
-catch-up read whose token is refused, and for the items of a multi-tail request after the 16th.
+**Cost.** Timers are late by the longest wait of a token plus 4 s. Before cluster version 9, they pause instead. Thousands of refused tokens, or one of a batch or a shared read, pause them until the last retry, for up to a minute.
 
-**Test.** `report_an_idle_stream_whose_ttl_could_fire_during_the_wait` in `crates/router` fails without the fix.
+**Limit.** While forged tokens fill a queue, a valid one that it refuses holds nothing. The node cannot tell them apart, and would otherwise let anybody keep any stream.
+
+**Tests.** `hold_timers_while_a_token_waits_and_report_its_refusal_unless_most_are_forged` in `crates/gateway` and `renew_timer_after_an_unnamed_wait_that_began_before_its_deadline` in `crates/replication`.

@@ -7,9 +7,8 @@ No rule can therefore be right in both. The [manual](../../docs/tiering.md#reten
 |---|---|
 | The node of a tail is paused for over 25 s | That node has crashed, which [ended the tail](ttl-shortened-by-crash-during-read.md) |
 | A client retries, and reaches no node | The client has stopped |
-| A node that showed no congestion is cut off, and then gets an append | That node has crashed, or gets no append |
+| A node has been cut off for over 25 s, and then gets an append | That node has crashed, or gets no append |
 
 A download also has no hold in its first 100 ms. That case could be told apart, but only by two log entries for every read of a stream with a short TTL.
 
-A longer wait moves the first limit, and delays the expiry after every crash by as much. For the third, every silent node would have to hold all timers of the cluster,
-and each leader would have to [probe all nodes](../delay-watermarks.md#options) to notice the silence.
+A longer wait moves the first and the third limit, and delays the expiry after every crash by as much. For the third, a silent node [holds all timers](../delay-watermarks.md) of the cluster.
