@@ -398,27 +398,40 @@ impl Bucket {
         }
     }
 
-    /// Returns how many paths one call of [`Self::delete_paths`] should have.
-    pub fn get_max_deletion_count(&self) -> usize {
-        self.max_deletion_count.load(Ordering::Relaxed)
+    /// Deletes as many leading `paths` as the store can in one request's time, and returns their number.
+    /// Fails only if it is zero.
+    pub async fn delete_leading_paths(&self, paths: &[Path]) -> Result<usize, RequestError> {
+        let paths = &paths[..paths.len().min(self.max_deletion_count.load(Ordering::Relaxed))];
+        let (mut deleted_paths, start_time) = (BTreeSet::new(), Instant::now());
+        // Every result is consumed, so that one failing key does not keep the others.
+        let results = self.store.delete_stream(stream::iter(paths.to_vec()).map(Ok).boxed());
+        let request = results.fold(Ok(()), |outcome, result| {
+            std::future::ready(match result.map(|path| deleted_paths.insert(path)) {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => outcome,
+                Err(error) => Err(error),
+            })
+        });
+        let result = measure_request(&self.durations.delete, send_request(LIST_TIMEOUT, request)).await;
+        // A bulk deletion reports no progress before its end, and an absent key reports none at all.
+        if start_time.elapsed() > LIST_TIMEOUT / 2 {
+            self.max_deletion_count.fetch_min((paths.len() / 2).max(MIN_DELETION_COUNT), Ordering::Relaxed);
+        } else if result.is_ok() && start_time.elapsed() < LIST_TIMEOUT / 4 {
+            self.max_deletion_count.fetch_max((2 * paths.len()).min(MAX_KEYS_PER_REQUEST), Ordering::Relaxed);
+        }
+        match (result, paths.iter().take_while(|path| deleted_paths.contains(path)).count()) {
+            (Ok(()), _) => Ok(paths.len()),
+            (Err(error), 0) => Err(error),
+            (Err(_), deleted_count) => Ok(deleted_count),
+        }
     }
 
     /// Succeeds only if none of `paths` exists afterwards.
     pub async fn delete_paths(&self, paths: Vec<Path>) -> Result<(), RequestError> {
-        let (path_count, start_time) = (paths.len(), Instant::now());
-        // Every result is consumed, so that one failing key does not keep the others.
-        let results = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
-        let request = results.fold(Ok(()), async |outcome, result| match result {
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => outcome,
-            Err(error) => Err(error),
-        });
-        let result = measure_request(&self.durations.delete, send_request(LIST_TIMEOUT, request)).await;
-        if start_time.elapsed() > LIST_TIMEOUT / 2 {
-            self.max_deletion_count.fetch_min((path_count / 2).max(MIN_DELETION_COUNT), Ordering::Relaxed);
-        } else if result.is_ok() && start_time.elapsed() < LIST_TIMEOUT / 4 {
-            self.max_deletion_count.fetch_max((2 * path_count).min(MAX_KEYS_PER_REQUEST), Ordering::Relaxed);
+        let mut paths = &paths[..];
+        while !paths.is_empty() {
+            paths = &paths[self.delete_leading_paths(paths).await?..];
         }
-        result
+        Ok(())
     }
 
     /// Lists about one response's worth of objects after `offset`. Foreign files are omitted.

@@ -14,6 +14,7 @@ use tailwater_types::{ObjectKey, SegmentId};
 use super::references::GapCursor;
 use super::restore_plan::get_segments;
 use super::{GroupTask, MaintenanceError, Result};
+use crate::bucket::MAX_KEYS_PER_REQUEST;
 use crate::{TieringHost, WriteAccess, format_object_path};
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
@@ -33,11 +34,10 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 // The last list may be one of release 0.1, or a restore may have left gaps.
                 return self.publish_gaps(gap_cursor).await;
             }
-            let max_count = self.context.bucket.get_max_deletion_count();
             let (first_index, entries) = self
                 .read_view(move |view, header| {
                     let first_index = header.delete_queue.start.max(minimum_index);
-                    Ok((first_index, list_queued_deletions(view, first_index, max_count)?))
+                    Ok((first_index, list_queued_deletions(view, first_index, MAX_KEYS_PER_REQUEST)?))
                 })
                 .await?;
             // The distance, not the difference: a time from a clock that was far ahead must not block the queue.
@@ -55,7 +55,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 return Err(MaintenanceError::DeletionSuspended);
             }
             self.publish_gaps(gap_cursor).await?;
-            self.delete_objects(&keys).await?;
+            keys.truncate(self.delete_leading_paths(&self.format_paths(&keys)).await?);
             let deleted_count = keys.len() as u64;
             self.commit_command(Command::CompleteDeletions { first_index, keys }).await?;
             self.context.metrics.deleted_objects.add(deleted_count);
@@ -108,23 +108,27 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         })
     }
 
-    pub(super) async fn delete_objects(&self, keys: &[ObjectKey]) -> Result<()> {
-        let format_path =
-            |&key| format_object_path(self.context.bucket.cluster_id, self.led_group.group, key);
-        self.delete_paths(&keys.iter().map(format_path).collect::<Vec<_>>()).await
+    pub(super) fn format_paths(&self, keys: &[ObjectKey]) -> Vec<Path> {
+        keys.iter()
+            .map(|&key| format_object_path(self.context.bucket.cluster_id, self.led_group.group, key))
+            .collect()
     }
 
-    /// Deletes `paths` in batches, so that an attempt after a timeout is smaller, and repeats no earlier batch.
+    /// Returns how many leading `paths` were deleted, which is at least one unless `paths` is empty.
+    pub(super) async fn delete_leading_paths(&self, paths: &[Path]) -> Result<usize> {
+        if paths.is_empty() {
+            return Ok(0);
+        }
+        self.retry_request(async || {
+            self.verify_access(WriteAccess::Delete).await?;
+            Ok(self.context.bucket.delete_leading_paths(paths).await?)
+        })
+        .await
+    }
+
     pub(super) async fn delete_paths(&self, mut paths: &[Path]) -> Result<()> {
-        let bucket = &self.context.bucket;
         while !paths.is_empty() {
-            let delete_batch = async || {
-                self.verify_access(WriteAccess::Delete).await?;
-                let path_count = paths.len().min(bucket.get_max_deletion_count());
-                bucket.delete_paths(paths[..path_count].to_vec()).await?;
-                Ok(path_count)
-            };
-            paths = &paths[self.retry_request(delete_batch).await?..];
+            paths = &paths[self.delete_leading_paths(paths).await?..];
         }
         Ok(())
     }

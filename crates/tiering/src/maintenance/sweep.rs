@@ -125,7 +125,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             keys.extend(foreign_keys);
         }
         if !keys.is_empty() {
-            self.delete_objects(&keys).await?;
+            self.delete_paths(&self.format_paths(&keys)).await?;
             self.context.metrics.deleted_orphans.add(keys.len() as u64);
         }
         Ok((page.next_offset, keys.len()))

@@ -191,7 +191,10 @@ async fn drain_delete_queue_that_exceeds_the_timeout_of_a_request() {
         |node: &TestNode| node.shard.open_view().get_header().unwrap().delete_queue.clone().count();
     assert!(count_queued(&node) >= 120);
     node.store.state.lock().max_round_trip_time = Duration::from_secs(2);
-    node.run_with_checkpoints(400).await;
+    // The queue advances although the first request times out.
+    node.run_with_checkpoints(120).await;
+    assert!(node.get_metrics().deleted_objects.get_value() >= 20);
+    node.run_with_checkpoints(120).await;
     assert!(
         node.get_metrics().deleted_objects.get_value() >= 120,
         "{} objects are queued",

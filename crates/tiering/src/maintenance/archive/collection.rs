@@ -81,10 +81,10 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     async fn delete_tables(&self, run_id: ArchiveRunId) -> Result<()> {
         let mut tables = self.read_view(move |view, _| Ok(list_tables(view, run_id)?)).await?;
         loop {
-            let max_count = TABLES_PER_DELETION.min(self.context.bucket.get_max_deletion_count());
-            let keys: Vec<_> =
-                tables.drain(tables.len().saturating_sub(max_count)..).map(|table| table.key).collect();
-            self.delete_objects(&keys).await?;
+            let mut keys: Vec<_> =
+                tables.iter().rev().take(TABLES_PER_DELETION).map(|table| table.key).collect();
+            keys.truncate(self.delete_leading_paths(&self.format_paths(&keys)).await?);
+            tables.truncate(tables.len() - keys.len());
             let is_complete = tables.is_empty();
             self.commit_archive_command(ArchiveCommand::ReleaseTables { run_id, keys, is_complete }).await?;
             if is_complete {
