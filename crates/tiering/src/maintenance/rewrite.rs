@@ -141,8 +141,12 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 let _disk_reservation =
                     (context.disk_space.try_reserve_bytes(segment.byte_count, input_bytes))
                         .ok_or(MaintenanceError::DiskFull(segment.byte_count))?;
-                let uploaded = self.upload_object(identity, &segment, class).await?;
-                context.metrics.rewritten_bytes.add(segment.byte_count);
+                let object =
+                    context.upload_object(self.host, led_group, identity, &segment, class, || false).await?;
+                // Like an upload, it holds no memory during the verification, which is another round trip.
+                drop((segment, output_reservation));
+                let uploaded = context.verify_upload(self.host, led_group.group, object).await?;
+                context.metrics.rewritten_bytes.add(uploaded.descriptor.byte_count);
                 PreparedRewrite::Changed(Some(uploaded))
             }
         })

@@ -119,6 +119,24 @@ async fn rewrite_concurrently_in_idle_upload_memory_if_objects_exceed_rewrite_me
     assert_eq!(node.get_metrics().erased_objects.get_value(), 23);
 }
 
+#[tokio::test(start_paused = true)]
+async fn release_memory_of_rewrite_before_its_verification() {
+    let config = build_compaction_config(Duration::from_secs(1), 100);
+    let mut node = TestNode::start(1, TieringConfig { upload_budget_bytes: 8 << 10, ..config });
+    node.shard.write_access.set(WriteAccess::Upload);
+    for object_index in 0..24 {
+        node.append_bytes(10 << 10);
+        for operation in [build_create("secret".into()), Operation::Delete] {
+            node.shard.apply_named_operation(&format!("deleted-{object_index}"), operation);
+        }
+        node.drain_to_store().await;
+    }
+    node.shard.write_access.set(WriteAccess::Delete);
+    node.shard.verification_delay.set(Duration::from_secs(2));
+    node.run_with_checkpoints(9).await;
+    assert_eq!(node.get_metrics().erased_objects.get_value(), 24);
+}
+
 /// With more upload memory to borrow, merges would meet the limit without overlapping their stages.
 #[tokio::test(start_paused = true)]
 async fn download_next_merge_during_upload() {
