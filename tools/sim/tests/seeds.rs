@@ -386,6 +386,16 @@ fn promote_slow_learner_under_load() {
     assert_seeds_pass("slow-learner", 0..1);
 }
 
+/// Expected to fail. See journal/bugs/erasure-backlog-outlasts-check.md.
+#[test]
+#[should_panic(expected = "[recovery]")]
+fn erase_as_fast_as_saturated_uploads_add_garbage() {
+    for seed in 0..10 {
+        let report = run_seed(find_scenario("erasure-backlog").unwrap(), seed);
+        assert_eq!(report.violation.map(|violation| violation.to_string()), None);
+    }
+}
+
 #[test]
 fn add_voters_to_a_sole_voter_under_load() {
     assert_seeds_reach("sole-voter-catch-up", 0..4, &["available during a lasting outage"]);

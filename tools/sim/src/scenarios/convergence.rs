@@ -8,7 +8,7 @@ use crate::environment::HOT_DIRECTORY;
 use tailwater_faulty_store::StoreState;
 use tailwater_node::Budgets;
 use tailwater_placement::MemberChange;
-use tailwater_types::{GroupId, LogIndex, NodeId};
+use tailwater_types::{Expiry, GroupId, LogIndex, NodeId};
 use tokio::time::{Instant, sleep};
 
 use super::catch_up::start_appenders;
@@ -19,7 +19,7 @@ use crate::random::{draw_duration, draw_range};
 use crate::run_state::verify;
 use crate::settings::{BulkRate, Settings};
 use crate::signal::{FaultGuard, wait_until};
-use crate::workloads::run_appender;
+use crate::workloads::{run_appender, run_lifecycle};
 
 const MAX_RECORD_BYTES: usize = 8000;
 /// What the appenders of [`build_settings`] write in a second, with the entries' headers.
@@ -136,6 +136,32 @@ pub(super) async fn run_slow_learner() {
     })
     .await;
     drop(delay);
+    cluster.verify_recovery().await;
+}
+
+/// For six minutes, a group uploads as fast as its memory and a slow store allow, and each object gets removed bytes.
+pub(super) async fn run_erasure_backlog() {
+    let mut settings = Settings {
+        group_count: 1,
+        max_record_bytes: 100,
+        max_think_time: Duration::from_millis(30),
+        max_store_delay: Duration::from_millis(500),
+        ..Settings::create_production_like()
+    };
+    let node = &mut settings.node;
+    // Real nodes have the same ratio.
+    node.tuning.budgets = Some(Budgets { upload_bytes: 4500, compaction_bytes: 3000, ..node.get_budgets() });
+    node.flush_interval = Duration::from_millis(200);
+    (node.lifecycle.compaction_interval, node.lifecycle.gc_interval) =
+        (node.flush_interval, node.flush_interval);
+    node.lifecycle.gc_grace = Duration::ZERO;
+    let cluster = Cluster::bootstrap(settings).await;
+    for index in 0..12 {
+        cluster.add_stream(Expiry::Retention, index % 2 == 0);
+    }
+    cluster.spawn_client(run_lifecycle(Client::new(&cluster)));
+    (0..3).for_each(|_| cluster.spawn_client(run_appender(Client::new(&cluster))));
+    sleep(Duration::from_secs(360)).await;
     cluster.verify_recovery().await;
 }
 

@@ -80,6 +80,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "slow-link-rebuild", run: || convergence::run_rebuild().boxed_local() },
     Scenario { name: "slow-link-repair", run: || convergence::run_repair().boxed_local() },
     Scenario { name: "slow-learner", run: || convergence::run_slow_learner().boxed_local() },
+    Scenario { name: "erasure-backlog", run: || convergence::run_erasure_backlog().boxed_local() },
     Scenario { name: "duplicate-process", run: || duplicate::run_duplicate_process().boxed_local() },
     Scenario { name: "reelected-coordinator", run: || reelection::run_reelected_coordinator().boxed_local() },
     Scenario { name: "file-copies", run: || file_copies::run_file_copies().boxed_local() },

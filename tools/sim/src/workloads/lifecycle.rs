@@ -6,7 +6,7 @@ use super::reads::draw_token;
 use crate::client::{Client, build_append, build_create};
 use crate::random::{draw_chance, draw_range};
 
-pub(super) async fn run_lifecycle(client: Client) {
+pub(crate) async fn run_lifecycle(client: Client) {
     while client.wait_for_turn().await {
         let stream = client.cluster.draw_stream();
         if !stream.is_mutable {

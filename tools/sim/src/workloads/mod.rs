@@ -20,6 +20,7 @@ pub(crate) use self::appends::{append_record, run_appender};
 pub(crate) use self::barriers::run_abandoned_producers;
 pub(crate) use self::feeds::FeedWorkload;
 pub(crate) use self::forks::run_fork_tree;
+pub(crate) use self::lifecycle::run_lifecycle;
 pub(crate) use self::producers::run_producer;
 pub(crate) use self::read_back::{append_to_every_stream, read_back_every_stream, retry_until_answered};
 pub(crate) use self::reads::run_reader;
