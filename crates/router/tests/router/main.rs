@@ -2,6 +2,7 @@
 
 mod cold_waits;
 mod delays;
+mod feed_tasks;
 mod forks;
 mod harness;
 mod listings;

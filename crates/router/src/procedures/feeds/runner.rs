@@ -22,8 +22,9 @@ use crate::procedures::Result;
 const ROUND_INTERVAL: Duration = Duration::from_millis(40);
 /// After a failed delivery, and between the runs of any other task.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// Dropping delivered entries takes a log entry, so it waits about this long, or until they fill this share of the
-/// outbox. The next leader delivers them again, and the partition skips them.
+/// Dropping delivered entries takes a log entry, so it waits about this long, or until all entries fill this share of
+/// the outbox, because a backlog needs its whole capacity. The next leader delivers them again, and the partition
+/// skips them.
 const COMPLETION_DELAY: Duration = Duration::from_secs(10);
 const COMPLETIONS_PER_CAPACITY: u32 = 8;
 /// A completion is also due at this many entries.
@@ -138,7 +139,7 @@ impl FeedTaskRunner {
                 if end.index > queue.start {
                     let urgent_count =
                         COMPLETION_ENTRY_COUNT.min(feed.outbox_capacity / COMPLETIONS_PER_CAPACITY);
-                    let is_urgent = is_removed || end.index - queue.start >= u64::from(urgent_count);
+                    let is_urgent = is_removed || queue.end - queue.start >= u64::from(urgent_count);
                     let (serial, delay) =
                         (feed.serial, if is_urgent { Duration::ZERO } else { get_completion_delay(group) });
                     self.start_if_due(router, Lane::Complete(serial), group, delay, async move |router| {
