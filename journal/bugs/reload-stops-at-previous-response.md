@@ -21,8 +21,12 @@ its question after it.
 
 **Cost.** If such a request was lost, the lookups continue until it is 60 s old, as after any other.
 
-**What remains.** Until the step starts, the page shows the approval request again, and another answer in that time runs a second step. The manual lists that under its limits. If the previous
+**The approval.** After that fix, the page still showed the approval request until the step started, and another answer in that time ran a second step. It now shows the approvals of the
+saved request, and sends no automatic request while that request may still arrive. After 60 s it asks again. It does not send the step by itself, because the tool may have run unseen if the
+resume route ignores `finished=true`. So after a lost request the user waits for up to 60 s. A replay of the previous response passes through the approval request, without waiting in it.
+
+**What remains.** If the previous
 response is still running when the request is 60 s old, the page shows the next one only after another resumption.
 
-**Tests.** `a page gets the step after its user's output` and `a page gets the … after an answer that was not saved` in `clients/typescript/test/reloads.test.js`.
+**Tests.** `a page keeps a sent approval`, `a page asks again for the approval of a lost request`, `a page gets the step after its user's output` and `a page gets the … after an answer that was not saved` in `clients/typescript/test/reloads.test.js`.
 ea0a100f had also let `claimResponse` hide a repeated request from the stress test and its simulation. They now fail if one page requests a step twice.

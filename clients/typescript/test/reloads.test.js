@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "@tailwater/client";
 import { claimResponse, includeContinuedMessage, TailwaterChatTransport } from "@tailwater/client/ai-sdk";
-import { AbstractChat } from "ai";
+import { AbstractChat, lastAssistantMessageIsCompleteWithApprovalResponses } from "ai";
 import {
   addOutput,
   buildCall,
@@ -65,7 +65,14 @@ class ChatRoutes {
   async startResponse(request, isUnfinished = false, chunks = undefined) {
     const { stream, producer } = await claimResponse(this.client, `${this.id}/`, request);
     const text = `a${++this.responseCount}`;
-    for await (const chunk of includeContinuedMessage(request, chunks ?? buildText(text)))
+    const outputs = request.messages
+      .at(-1)
+      .parts.filter(({ state }) => state === "approval-responded")
+      .flatMap(({ toolCallId }) => [
+        { type: "tool-output-available", toolCallId, output: 1 },
+        { type: "start-step" },
+      ]);
+    for await (const chunk of includeContinuedMessage(request, chunks ?? [...outputs, ...buildText(text)]))
       await producer.append(chunk);
     [this.#lastName, this.#activeName] = [stream.name, isUnfinished ? stream.name : undefined];
     return producer;
@@ -155,6 +162,50 @@ test("reloads during unanswered requests", TEST_OPTIONS, async (context) => {
       },
     );
   }
+
+  /** Approves a tool, and reloads the page before the route has answered the request for the next step. */
+  async function reloadAfterApproval(subtest, isRequestSaved) {
+    const routes = new ChatRoutes(client);
+    const callbacks = { sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithApprovalResponses };
+    const question = { id: "question", role: "user", parts: [{ type: "text", text: "q1" }] };
+    const chunks = [buildCall("a"), { type: "tool-approval-request", toolCallId: "a", approvalId: "id" }];
+    await (await routes.startResponse({ messages: [question] }, true, chunks)).close();
+    const firstChat = routes.loadPage([question], callbacks);
+    await firstChat.resumeStream();
+    const savedMessages = isRequestSaved ? structuredClone(firstChat.messages) : [question];
+    const request = await routes.interceptRequest(() => approveTool(firstChat));
+    routes.lookupCount = 0;
+    const chat = routes.loadPage(savedMessages, callbacks);
+    subtest.after(() => chat.stop());
+    const resumption = chat.resumeStream();
+    if (isRequestSaved) assert.equal(getToolState(chat), "approval-responded");
+    await resumption;
+    await waitUntil("the page repeats its lookup", () => routes.lookupCount >= 3);
+    assert.deepEqual([getToolState(chat), routes.postCount], ["approval-responded", 1]);
+    return { routes, chat, request };
+  }
+  const approveTool = (chat) => chat.addToolApprovalResponse({ id: "id", approved: true });
+  const getToolState = (chat) => chat.lastMessage.parts.find(({ toolCallId }) => toolCallId).state;
+
+  for (const isRequestSaved of [true, false]) {
+    await context.test(`a page keeps a sent approval, saved = ${isRequestSaved}`, async (subtest) => {
+      const { routes, chat, request } = await reloadAfterApproval(subtest, isRequestSaved);
+      await routes.completeResponse(request);
+      await waitForText(chat, "a2");
+      assert.equal(routes.postCount, 1);
+    });
+  }
+
+  await context.test("a page asks again for the approval of a lost request", async (subtest) => {
+    const { routes, chat } = await reloadAfterApproval(subtest, true);
+    const getTimeMs = performance.now.bind(performance);
+    subtest.mock.method(performance, "now", () => getTimeMs() + 60_000);
+    await waitUntil("the page asks again", () => getToolState(chat) === "approval-requested");
+    assert.equal(routes.postCount, 1);
+    await approveTool(chat);
+    await waitForText(chat, "a2");
+    assert.equal(routes.postCount, 2);
+  });
 
   for (const [name, sendRequest, expectedTexts] of [
     ["question", sendQuestion, "q1,a1,q2,a2"],

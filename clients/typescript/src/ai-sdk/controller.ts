@@ -108,6 +108,7 @@ export class ChatController {
     const requestSignal = this.#requestSignal;
     this.#shareResults();
     if (!(await this.binding.callbacks.sendAutomaticallyWhen?.(state))) return false;
+    if (this.history.hasPendingApproval()) return false;
     if (requestSignal !== this.#requestSignal || !this.#canBuildNextRequest()) return false;
     // A `stop` can still prevent the request, and the chat may be unmounted before its lookup ends.
     if (!this.#response?.nextRequest) this.history.dueRequestKeys.add(this.#buildMessagesKey());
@@ -146,6 +147,7 @@ export class ChatController {
     this.#startOperation(lookup);
     // Other chats share results only with a chat that exists and is not stopped.
     this.#restoreResults();
+    this.#updateApprovals();
     const [messagesKey, { lastAnswer }] = [this.#buildMessagesKey(), this.history];
     const unansweredRequest = this.history.getUnansweredRequest();
     const [outcome] = await Promise.allSettled([this.#findStoredResponse(route, options, lookup.signal)]);
@@ -192,12 +194,20 @@ export class ChatController {
 
   /** The request that preceded a reload may not have started its response yet. */
   #scheduleLookup(options: ChatRequestOptions): void {
+    this.#updateApprovals();
     const [delayMs, operationCount] = [this.history.getPollDelayMs(), this.#operationCount];
     if (delayMs === undefined) return;
     startBackgroundTimer(() => {
       if (operationCount === this.#operationCount && !this.#isStopped())
         void this.binding.chat.resumeStream(options);
     }, delayMs);
+  }
+
+  /** Shows the approvals of that request until it counts as lost. The user must then answer again. */
+  #updateApprovals(): void {
+    const [{ chat }, isApprovalShown] = [this.binding, this.history.hasPendingApproval()];
+    const messages = chat.messages.map((message) => this.history.setApprovalState(message, isApprovalShown));
+    if (messages.some((message, index) => message !== chat.messages[index])) chat.messages = messages;
   }
 
   #isReading(): boolean {
@@ -413,7 +423,9 @@ export class ChatController {
 
   #shareResults(): void {
     const response = this.#response;
-    if (!response?.toolResults.saveResults(this.#findMessage(response))) return;
+    const message = response && this.#findMessage(response);
+    // A replay would restore a saved approval also after its request is lost, and send it without the user.
+    if (!message || !response.toolResults.saveResults(this.history.setApprovalState(message, false))) return;
     for (const reader of this.#listReaders())
       if (reader !== this && reader.#response === response && !reader.#isStopped()) reader.#restoreResults();
   }

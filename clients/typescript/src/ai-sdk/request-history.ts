@@ -21,7 +21,9 @@ import { ChatResponse, type Page, parseIncarnation } from "./response.js";
 import {
   getPollDelayMs,
   isUnrelatedResponse,
+  listAnsweredParts,
   restoreQuestion,
+  setApprovalState,
   type UnansweredRequest,
 } from "./unanswered-request.js";
 
@@ -121,6 +123,21 @@ export class RequestHistory {
   getPollDelayMs(): number | undefined {
     const request = this.getUnansweredRequest();
     return request && getPollDelayMs(request, getTimeMs());
+  }
+
+  /** Whether that request has an approval, and may still run its tool. No chat must then request the step again. */
+  hasPendingApproval(): boolean {
+    const request = this.getUnansweredRequest();
+    return (
+      request !== undefined && this.getPollDelayMs() !== undefined && listAnsweredParts(request).length > 0
+    );
+  }
+
+  /** Returns `message` with the approvals of that request, or with their questions unless `isApprovalShown`. */
+  setApprovalState(message: UIMessage, isApprovalShown: boolean): UIMessage {
+    const request = this.getUnansweredRequest();
+    if (!request) return message;
+    return setApprovalState(request, message, isApprovalShown ? "approval-responded" : "approval-requested");
   }
 
   /** Returns `messages` with the question of that request, if `storedPage` starts a step of its answer. */

@@ -71,6 +71,31 @@ export function restoreQuestion(
   return [...(endIndex < 0 ? messages : messages.slice(0, endIndex)), cloneJson(request.question)];
 }
 
+/** Returns the parts with the approvals or denials that `request` has sent. */
+export function listAnsweredParts({ header }: UnansweredRequest) {
+  return (header.data?.parts ?? []).flatMap((part) =>
+    "toolCallId" in part && part.state === "approval-responded" ? [part] : [],
+  );
+}
+
+/** Returns `message` with the approvals of `request` in `state`. It is the same object if that changes nothing. */
+export function setApprovalState(
+  request: UnansweredRequest,
+  message: UIMessage,
+  state: "approval-requested" | "approval-responded",
+): UIMessage {
+  if (message.id !== request.header.data?.id) return message;
+  const answeredParts = listAnsweredParts(request);
+  const parts = message.parts.map((part) => {
+    if (!("toolCallId" in part) || !part.state.startsWith("approval-") || part.state === state) return part;
+    const answeredPart = answeredParts.find(({ approval }) => approval.id === part.approval?.id);
+    if (!answeredPart) return part;
+    const { approved: _approved, reason: _reason, ...approval } = answeredPart.approval;
+    return cloneJson(state === "approval-responded" ? answeredPart : { ...answeredPart, state, approval });
+  });
+  return parts.every((part, index) => part === message.parts[index]) ? message : { ...message, parts };
+}
+
 function isUserMessage({ role }: UIMessage): boolean {
   return role === "user";
 }
