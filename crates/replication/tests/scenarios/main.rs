@@ -1,5 +1,6 @@
 //! One short scenario for each race. "Bug N" refers to journal/bugs-found-by-simulation.md.
 
+mod archive_lookups;
 mod catch_up;
 mod clocks;
 mod cluster;
