@@ -49,11 +49,16 @@ The testers' scripts, on three cores, in one run each:
 | A tail's delay after a leader change | 79 s | Under 0.1 s |
 | The slowest append after a link reset | 9.4 s | 0.01 s |
 
-The simulator's scenario `archive-stall-flood` failed 7 of 16 seeds with the earlier router and without the reports of lookups.
+The simulator's scenario `archive-stall-flood` failed 7 of 16 seeds with the earlier router and without the reports of lookups. It passes 300 of 300.
+The gateway is not simulated, so `crates/gateway/tests/http/cold_waits.rs` floods each of its budgets.
+
+A first version wrapped procedures in an `async fn` that pinned them, which stored each twice: a waiting fork held 12,119 bytes, and was charged 8,192.
 
 ## Cost
 
 - A burst for archived streams without a cached table gets 503 sooner. With 256 MiB, a worker holds about 300 such reads, and one such append of 8 MiB. Further ones used to wait.
+  Of 4,500 simultaneous reads of one such stream beside a store that takes 0.5 s, 2 were refused instead of none, in one run each.
+- A large fork first reads one byte, to choose its queue.
 - A shard's pools exist twice, and receipts no longer count against queries. The gateway has two more budgets, whose bodies the router's budget also counts.
 - Each poll of an append's future reads and writes one field of the router. The main job was not timed with this change alone.
 

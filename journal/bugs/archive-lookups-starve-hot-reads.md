@@ -22,7 +22,7 @@ therefore keeps its whole page reserved as a hot read, for up to 8 s. Such reads
 - the refreshes of tails, of which a group gets four at a time (`crates/router/src/tails/refresh.rs`);
 - a leader search, whose probe reads a waiting request's name (`crates/router/src/requests/search.rs`, `send_probe`).
 
-**Fix** (bdd89f44). A lookup reports its wait for the bucket, and its reads move to the [cold budget](../cold-waits.md) with a page of 32 KiB. That covers the other paths too.
+**Fix** (bdd89f44, c2cf1f36). A lookup reports its wait for the bucket, and its reads move to the [cold budget](../cold-waits.md) with a page of 32 KiB. That covers the other paths too.
 
 **Cost.** Such reads get 503 sooner in a burst.
 

@@ -23,4 +23,4 @@ and requests for cached archived streams. Small writes to many different archive
 
 **Cost.** Up to twice the memory for lookups. A bulk write that finds its cold pool full gets 503 instead of waiting.
 
-**Test.** The simulator's scenario `archive-stall-flood` fails without the fix. The tester's script had 0 of 242 creations refused.
+**Test.** `admit_lookups_beside_those_that_wait_for_the_store` in `crates/replication/tests/scenarios/archive_lookups.rs` and the simulator's scenario `archive-stall-flood` fail without the fix. The tester's script had 0 of 242 creations refused.

@@ -20,4 +20,4 @@ Writes of up to 64 KiB to different names are in neither class. They fill the wh
 
 **Cost.** Up to twice the memory for lookups.
 
-**Test.** The simulator's scenario `archive-stall-flood` fails without the fix. In the tester's script, 0 of 500 creations failed.
+**Test.** `admit_lookups_beside_those_that_wait_for_the_store` in `crates/replication/tests/scenarios/archive_lookups.rs` and the simulator's scenario `archive-stall-flood` fail without the fix. In the tester's script, 0 of 500 creations failed.
