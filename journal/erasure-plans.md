@@ -59,7 +59,7 @@ The effect on real nodes was not measured. It needs a node whose own budget hold
 ## What remains
 
 With both budgets below a few objects, five requests are in flight, and an object with a deletion marker takes four. A backlog that
-was uploaded at the full rate for a minute can therefore still outlast the 120 s.
+was uploaded at the full rate for a minute can therefore [still outlast the 120 s](bugs/erasure-backlog-outlasts-check.md).
 
 ## Rules in detail
 

@@ -141,4 +141,4 @@ segments that it has. A node copies from all leaders at once, writes the rows st
 does not need the bucket. Catch-up is [background traffic](background-pacing.md#rules-in-detail), and `tailwater_catch_up_bytes_per_second` shows its limit for each worker.
 
 If a group's appends outdate two transfers in a row, its writes can get 503 during the next, for at most 10 s and a
-fifth of the time. A replica whose transfers take over 4.5 s instead waits until they get shorter.
+fifth of the time. A replica that would need [longer refusals](catch-up.md#what-remains) instead waits until its transfers get shorter.

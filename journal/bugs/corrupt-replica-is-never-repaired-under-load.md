@@ -1,7 +1,5 @@
 # In an outage of the store, a corrupt replica of a busy group is never repaired
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** The store is down. One stream gets 9 MB/s of text, beside 3,000 chat appends/s. Eight bytes of a follower's hot file are overwritten. Both peers are intact.
@@ -14,6 +12,10 @@
 
 **Cause** (by reading): the source counts a transfer only if `leader.catch_up` is set (`crates/replication/src/health/report.rs`), and a repair never sets it. So the pacer keeps `NORMAL_POLICY`, whose rate falls to the minimum between pages, as `journal/replica-copies.md` describes. Neither `MIN_WRITE_RATE_FACTOR` nor the deadline rate applies. Meanwhile the follower frees its log (`log_cache.rs`), so `is_repaired_by` (`repair.rs`) rejects the snapshot.
 
-**Elsewhere.** The rebuild of a diverged replica takes the same path, and no upload ends it. So does every snapshot whose source is a follower.
+**Fix** (fc814d3b). Every replica that has a corrupt peer counts as a source, and measures its group's writes. Its pages carry the resulting minimum rate to the receiver.
+That alone fails whenever the writes of one transfer exceed the log memory. So after a snapshot was too old for that reason, the replica [takes no entries](../catch-up.md#a-corrupt-replica) until the next has arrived.
 
-**Test.** [`corrupt_replica_is_never_repaired_under_load.py`](../../tests/known-bugs/slow/corrupt_replica_is_never_repaired_under_load.py) is expected to fail. The bug showed in its one run at 4966cee3: the replica was corrupt after 102 s.
+**Test.** `repair_corrupt_follower_although_appends_overwrite_its_log_during_each_transfer` and `report_transfer_and_writes_at_each_source_of_a_repair` in `crates/replication/tests/scenarios/catch_up.rs` fail without the fix,
+and so do 6 of 6 seeds of `slow-link-repair`. With it, the tester's script repaired the replica in 4 s, with one snapshot of 158 MiB, in one run.
+
+**Cost.** During the second transfer, new entries are on one replica fewer. If the other follower lags too, commits wait 0.5 s once for each transfer.

@@ -1,7 +1,5 @@
 # Without bulk deletions, a long delete queue never advances on a slow store
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** `AWS_DISABLE_BULK_DELETE=true`, as `journal/store-errors.md` advises; a store latency of 2 s; 370 due objects in one group's queue. From the code, a full batch of 1,000 needs only 0.6 s.
@@ -16,6 +14,11 @@ requested. With 1.5 s and 480 objects, 1,140 DELETEs went to 400 keys (one run).
 **Cause.** `crates/tiering/src/bucket.rs` gives one timeout of 30 s to up to 1,000 keys, which `object_store` deletes 20 at a time.
 `crates/tiering/src/maintenance/deletion.rs` records progress only for the whole batch, so each attempt starts at the first key again, and ends at the same one.
 
-**Elsewhere (not tested).** A bulk deletion that takes over 30 s; one key that always fails, such as a locked object; the archive's `collection.rs`, with up to 512 tables per call.
+**Fix** (10421bb3, 1017743c). A request that fails still completes the leading keys that it has deleted. A request that takes over 15 s halves the node's batch, down to 16 keys, because a bulk deletion reports nothing before its end.
+The delete queue, the sweep, the reference lists and the archive's tables share that code. Each request keeps its timeout of 30 s, because the right to delete is verified before each one.
 
-**Test.** [`delete_queue_exceeds_its_timeout.py`](../../tests/known-bugs/slow/delete_queue_exceeds_its_timeout.py) is expected to fail. The bug showed in its one run at f07b3f41: 80 of 380 objects remained, and 640 DELETEs went to 300 keys.
+Halving alone was tried first. The tester's script still failed: the smaller batches repeated the deleted keys, and the queue advanced only after the last of them.
+
+**Test.** `drain_delete_queue_that_exceeds_the_timeout_of_a_request` in `crates/tiering/tests/tiering/erasure_rounds.rs` fails without the fix. With it, the script's queue drained, and 399 DELETEs went to 379 keys, in one run.
+
+**What remains.** A key that the store never deletes, such as a locked object, stops the queue at that key.

@@ -1,7 +1,5 @@
 # During a zone's outage, `cluster remove` of one of its nodes rebuilds nothing
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** Nine nodes in three zones. One zone's three nodes are killed, and the operator removes the first of them.
@@ -16,8 +14,9 @@ move, and no remedy for that. By the code, the default command would wait for an
 **Cause.** The zone rule counts active nodes that are down (`crates/placement/src/goal.rs`), so it still allows only one replica in each zone. A destination must be up, and within that
 limit (`goal.rs`). No node is both, so the goal keeps the removed node.
 
-**Elsewhere.** `cluster drain` uses the same rule.
+**Fix** (8342e2cf). If an operator removes or drains a node that is down, and its zone has no destination, its replicas follow the zone rule of the nodes that are up. They move back when a node of that zone returns.
+A draining node that is up keeps its replicas meanwhile, because moving them would only lower the redundancy.
 
-**Workaround.** Remove all nodes of that zone in one command.
+**Test.** `rebuild_replicas_of_removed_node_outside_its_dead_zone_and_move_them_back` in `crates/placement/tests/planner.rs` fails without the fix. With it, the tester's command finished in about 2 s, in one run.
 
-**Test.** [`removal_in_dead_zone_rebuilds_nothing.py`](../../tests/known-bugs/slow/removal_in_dead_zone_rebuilds_nothing.py) is expected to fail. The bug showed in its one run at f07b3f41: 36 groups stayed under-replicated, and the only remedy concerned `streams.retention`.
+**Cost.** Until the zone returns, those groups have a quorum within one zone, as they had after the removal of the whole zone.

@@ -1,7 +1,5 @@
 # The repair of a busy group never finishes if the new replica has a slower disk
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** 96 groups, and one stream with 30,000 small appends/s. Node 3 is dead and removed. Node 4 replaces it, and each of its `fdatasync` calls takes 20 ms.
@@ -14,6 +12,10 @@
 
 **Cause** (by reading): `crates/raft/src/reconfiguration.rs` promotes a learner only within `MAX_PROMOTION_LAG`, 256 entries, of the commit index. No commit waits for a learner, so its lag is the append rate times its extra delay: here at least 600 entries. Nothing limits the group's writes, or measures the lag in time.
 
-**Elsewhere.** A learner in a farther zone, or one with long cycles. `MAX_TRANSFER_LAG` in `crates/replication/src/successor.rs` is also a count of entries.
+**Fix** (fc814d3b). A learner is also promoted once it holds what was committed two of the leader's heartbeats ago, which is at most a second. See [the design](../catch-up.md#lag-in-time).
+`MAX_TRANSFER_LAG` stays a count: a follower beyond it only does not become the leader, and no repair waits for that.
 
-**Test.** [`slower_learner_is_never_promoted.py`](../../tests/known-bugs/slow/slower_learner_is_never_promoted.py) is expected to fail. The bug showed in its one run at 4966cee3: the group stayed under-replicated for 61 s.
+**Test.** `promote_learner_that_lags_by_many_entries_but_little_time` in `crates/replication/tests/scenarios/catch_up.rs` fails without the fix, and so do 6 of 6 seeds of the simulator's `slow-learner`.
+With it, the tester's script repaired all groups in 4 s under 30,000 appends/s, in one run.
+
+**Cost.** If a quorum needs the new voter at once, its first commit can wait for a second of entries. A learner that stays more than a second and 256 entries behind is still not promoted.

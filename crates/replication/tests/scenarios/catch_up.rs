@@ -249,3 +249,10 @@ fn refuse_no_write_for_follower_that_would_need_a_longer_refusal() {
     group.catch_up(Duration::from_secs(15));
     assert_eq!(group.outage_durations.1, Duration::ZERO);
 }
+
+/// Expected to fail. See "What remains" in journal/catch-up.md.
+#[test]
+#[should_panic(expected = "node 3 still fetches snapshots")]
+fn catch_up_although_each_transfer_exceeds_the_longest_refusal() {
+    assert!(BusyGroup::new().catch_up(Duration::from_secs(15)), "node 3 still fetches snapshots");
+}
