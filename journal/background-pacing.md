@@ -112,7 +112,7 @@ delays appends:
 
 | Traffic | Minimum rate |
 |---|---|
-| Replica copies | Enough to copy the waiting replicas in 40 minutes if they have the mean size, four times the appends to the busiest lagging group, and 1.5 MiB/s for each worker. A copy that a quorum waits for gets the full rate |
+| Replica copies | Enough to copy the waiting replicas in 40 minutes if they have the mean size, four times the appends to the busiest lagging group, twice those to all groups that need a snapshot, and 1.5 MiB/s for each worker. A copy that a quorum waits for gets the full rate |
 | Uploads of a backlog | 1.5 times the compressed size of the bytes that the node's groups now receive. That doubles when half of `storage.hot_budget` is used, and has no limit when the budget or the disk is full |
 | Merges | The compressed size of the bytes that the node's groups now receive, except while a backlog drains |
 | Cold reads of 256 KiB or more | 64 MiB/s for each worker. Their share is added to that |
