@@ -93,8 +93,8 @@ The [manual](../docs/operations.md#readiness) leaves out these details.
 |---|---|---|
 | Unverified | After a reboot, or with an old or empty disk | When all its replicas vote |
 | Catching up | At startup, or when most replicas lag | When at most 2% do. After a start, each must also have caught up once |
-| Cut off | It reaches under a third of its peers, and most groups have no quorum. Without replicas: it reaches under a third of the members and no coordinator, during seven of its reports | When it reaches them |
-| Slow | It acknowledges entries 4 times later than comparable nodes, and after 16 ms; half that at the lowest [weight](leader-weights.md#rules-in-detail), with four or more peers, all healthy. Each 1% of packet loss counts as 40 ms | After 5 s at normal speed, or up to 320 s on repeats within 30 s of its return |
+| Cut off | It reaches under a third of its peers, and most groups have no quorum. Or it reaches under a third of the members and no coordinator, during seven of its reports | When it reaches them |
+| Slow | It acknowledges entries 4 times later than comparable nodes, and after 16 ms; half that at the lowest [weight](leader-weights.md#rules-in-detail), with four or more peers, all healthy. Each 1% of packet loss counts as 40 ms, and the wait for a worker without groups is added | After 5 s at normal speed, or up to 320 s on repeats within 30 s of its return |
 
 Stopping, drained, removed and [superseded](bucket-ownership.md#states-and-claims) nodes are unready too. A lagging, cut-off,
 slow or stopping node hands over its leaderships, and the last three end their SSE responses so that readers reconnect

@@ -145,11 +145,20 @@ impl Mailboxes {
     /// Returns when the oldest event was queued that one of `workers` has yet to take, handle or sync. Workers
     /// without groups do not count, since no commit waits for them.
     pub fn find_oldest_unanswered_time(&self, workers: Range<WorkerIndex>) -> Option<Instant> {
-        let get_time = |worker| {
-            let queue = self.mailboxes[usize::from(worker)].0.lock();
-            queue.unanswered_time.or(queue.first_event_time)
-        };
-        workers.filter(|&worker| self.get_layout().owns_groups(worker.into())).filter_map(get_time).min()
+        let shards = workers.map(usize::from).filter(|&worker| self.get_layout().owns_groups(worker));
+        shards.filter_map(|worker| self.find_unanswered_time(worker)).min()
+    }
+
+    /// Returns how long the oldest event of the workers without groups has waited beyond a cycle.
+    pub(crate) fn measure_client_delay(&self) -> Duration {
+        let WorkerLayout { worker_count, shard_count } = self.get_layout();
+        let time = (shard_count..worker_count).filter_map(|worker| self.find_unanswered_time(worker)).min();
+        time.map_or(Duration::ZERO, |time| time.elapsed().saturating_sub(self.get_cycle_length()))
+    }
+
+    fn find_unanswered_time(&self, worker: usize) -> Option<Instant> {
+        let queue = self.mailboxes[worker].0.lock();
+        queue.unanswered_time.or(queue.first_event_time)
     }
 
     /// Returns whether `worker` has input that it has not taken.

@@ -132,6 +132,8 @@ pub struct NodeCondition {
     pub retention_ms: u64,
     /// When release 0.1 last wrote to the node's directory. Heartbeats report it, for a group's first service clock.
     pub legacy_stop_time: Option<tailwater_types::UnixMillis>,
+    /// How long input has waited for the node's workers without groups. Heartbeats report it.
+    pub client_delay_ms: u16,
     /// Identifies the node's oldest unfinished read of a hot file, which may serve a request, an upload or a snapshot.
     pub oldest_hot_read_id: Option<u64>,
     /// The ID of the next such read. IDs are consecutive.

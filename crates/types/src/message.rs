@@ -207,6 +207,8 @@ pub struct Heartbeat {
     pub binary_id: u32,
     /// When release 0.1 last wrote to the sender's directory.
     pub legacy_stop_time: Option<UnixMillis>,
+    /// How long input has waited for the sender's workers without groups, which no acknowledgement shows.
+    pub client_delay_ms: u16,
 }
 
 /// Identifies one attempt of a request among those of its node.

@@ -232,6 +232,14 @@ impl ConditionSource for HealthMonitor {
             awaits_permit: permit == ServingPermit::Pending,
             retention_ms: self.node.config.lifecycle.get_retention_ms(),
             legacy_stop_time: self.node.legacy_stop_time.get().copied(),
+            client_delay_ms: self
+                .node
+                .workers
+                .mailboxes
+                .measure_client_delay()
+                .as_millis()
+                .try_into()
+                .unwrap_or(u16::MAX),
             next_hot_read_id: self.shared.store.get_next_hot_read_id(),
             oldest_hot_read_id: self.shared.store.get_oldest_hot_read_id(),
             is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),

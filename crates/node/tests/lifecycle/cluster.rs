@@ -26,6 +26,7 @@ use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, timeout};
 
 const WAL_SYNC_DURATION: Duration = Duration::from_millis(2);
+const STARVED_WORKER_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Faults that last while they are listed.
 #[derive(Default)]
@@ -34,6 +35,8 @@ pub struct Faults {
     pub cut_links: BTreeSet<(u32, u32)>,
     /// Nodes that run no code.
     pub paused_nodes: BTreeSet<u32>,
+    /// Nodes whose last worker runs only once in [`STARVED_WORKER_INTERVAL`].
+    pub starved_nodes: BTreeSet<u32>,
     /// Nodes that never answer the control calls that arrive meanwhile.
     pub hung_control_nodes: BTreeSet<u32>,
     /// Nodes whose WAL syncs do not finish.
@@ -349,11 +352,31 @@ impl Platform for ScriptedPlatform {
     }
 }
 
+async fn run_starvable_worker<T>(
+    platform: Rc<ScriptedPlatform>,
+    mut worker: impl Future<Output = T> + Unpin,
+) -> T {
+    let is_starved =
+        || platform.network.faults.lock().starved_nodes.contains(&platform.node.get_config().node_id.0);
+    loop {
+        let run_until_starved = poll_fn(|context| match worker.poll_unpin(context) {
+            Poll::Pending if is_starved() => Poll::Ready(None),
+            poll => poll.map(Some),
+        });
+        if let Some(output) = run_until_starved.await {
+            return output;
+        }
+        sleep(STARVED_WORKER_INTERVAL).await;
+    }
+}
+
 async fn run_node(
     platform: Rc<ScriptedPlatform>,
     router_sender: oneshot::Sender<RouterHandle>,
 ) -> Result<(), NodeError> {
-    let started = start_node(&platform.node, &platform).await?;
+    let mut started = start_node(&platform.node, &platform).await?;
+    let last_worker = started.workers.pop().expect("a node has a worker");
+    started.workers.push(Box::pin(run_starvable_worker(platform.clone(), last_worker)));
     router_sender.send(started.routers[platform.node.get_layout().get_client_workers().start].clone()).ok();
     let mut tasks =
         try_join_all(started.services.into_iter().chain(started.workers).chain([started.wal_writer]));

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tailwater_node::{Budgets, MessageDispatcher, WorkerLayout};
-use tailwater_types::{DelayProbe, Message, NodeId, RunId};
+use tailwater_types::{DelayProbe, Message, NodeId, Operation, RunId, StreamName};
+use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use crate::cluster::run_test;
@@ -36,6 +37,31 @@ fn send_heartbeats_from_shards_and_answer_delay_probes_from_all_workers() {
         }
         assert_eq!(heartbeats, [(0, 1)].into());
         assert_eq!(answers, [(0, 2), (1, 2)].into());
+    });
+}
+
+#[test]
+fn eject_node_whose_worker_for_clients_is_starved() {
+    run_test(async |mut launcher| {
+        launcher.shard_count = Some(1);
+        let (_machines, processes) = launcher.create_cluster().await;
+        for process in &processes {
+            let router = process.wait_for_router().await;
+            spawn_local(async move {
+                for index in 0.. {
+                    let name = StreamName::parse(&format!("load/{index}")).unwrap();
+                    spawn_local(router.submit_write(name, Operation::Delete));
+                    sleep(Duration::from_millis(10)).await;
+                }
+            });
+        }
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(processes[2].node.find_unready_cause().await, None);
+        launcher.add_faults(|faults| faults.starved_nodes.extend([3]));
+        sleep(Duration::from_secs(5)).await;
+        let cause = processes[2].node.find_unready_cause().await;
+        assert!(cause.as_ref().is_some_and(|cause| cause.contains("slower")), "{cause:?}");
+        assert_eq!(processes[0].node.find_unready_cause().await, None);
     });
 }
 

@@ -23,6 +23,8 @@ pub(super) struct HeartbeatSchedule {
     are_peers_outdated: bool,
     /// The node's fitness in the previous tick.
     fitness: Fitness,
+    /// The highest [`crate::NodeCondition::client_delay_ms`] since the last heartbeats. One sample can miss periodic stalls.
+    max_client_delay_ms: u16,
     pub(super) depends_on_relays: bool,
 }
 
@@ -72,6 +74,7 @@ impl Context {
             retention_ms: self.condition.retention_ms,
             binary_id: self.config.binary_id,
             legacy_stop_time: self.condition.legacy_stop_time,
+            client_delay_ms: self.health.heartbeats.max_client_delay_ms,
         }
     }
 }
@@ -95,6 +98,8 @@ impl Shard {
         silent_nodes.retain(|node| self.context.health.heartbeats.replication_peers.contains(node));
         let fitness = self.context.get_fitness();
         let schedule = &mut self.context.health.heartbeats;
+        schedule.max_client_delay_ms =
+            schedule.max_client_delay_ms.max(self.context.condition.client_delay_ms);
         if std::mem::replace(&mut schedule.fitness, fitness) != fitness {
             schedule.next_heartbeat_at = now;
             self.schedule_leader_tasks_now();
@@ -217,6 +222,7 @@ impl Shard {
             }
         }
         let heartbeat = Heartbeat { unverified_group_mask, ..context.build_heartbeat(wall_time) };
+        context.health.heartbeats.max_client_delay_ms = 0;
         context.health.finish_window(context.now);
         for &node in context.health.get_replication_peers() {
             let receiver_slowness = (context.health.find_slowness(node, context.config.node_id))

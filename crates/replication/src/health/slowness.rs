@@ -88,15 +88,20 @@ impl FailureDetector {
         self.peers.get(&node).map(|peer| peer.speed.outbound_loss).unwrap_or_default()
     }
 
+    /// Returns what delays the clients of `node` but few of its acknowledgements: loss, and its workers without groups.
+    ///
     /// Only a sender sees its retransmissions, so `node` reports those of the other direction.
-    fn compute_loss_penalty(&self, node: NodeId) -> Duration {
-        let inbound_loss = self.find_live_heartbeat(node).map(|heartbeat| heartbeat.loss_rate);
-        LOSS_PENALTY.mul_f64(self.get_outbound_loss(node).max(inbound_loss.unwrap_or_default()).get_ratio())
+    fn compute_penalty(&self, node: NodeId) -> Duration {
+        let reported_values =
+            self.find_live_heartbeat(node).map(|heartbeat| (heartbeat.loss_rate, heartbeat.client_delay_ms));
+        let (inbound_loss, client_delay_ms) = reported_values.unwrap_or_default();
+        LOSS_PENALTY.mul_f64(self.get_outbound_loss(node).max(inbound_loss).get_ratio())
+            + Duration::from_millis(client_delay_ms.into())
     }
 
     fn find_median_delay(&self, is_included: impl Fn(NodeId) -> bool) -> Option<Duration> {
         let mut delays: SmallVec<[_; 16]> = (self.iter_delays().filter(|(node, _)| is_included(*node)))
-            .map(|(node, delay)| delay + self.compute_loss_penalty(node))
+            .map(|(node, delay)| delay + self.compute_penalty(node))
             .collect();
         delays.sort_unstable();
         delays.get(delays.len().saturating_sub(1) / 2).copied()
@@ -116,7 +121,7 @@ impl FailureDetector {
             None => (*min_delay)?,
         };
         let reference = other_delay.max(zone_delay).max(MIN_REFERENCE_DELAY);
-        let delay = meter.get_delay()? + self.compute_loss_penalty(node);
+        let delay = meter.get_delay()? + self.compute_penalty(node);
         Some(if delay > reference * SEVERE_DELAY_FACTOR {
             Slowness::Severe
         } else if delay > reference * MODERATE_DELAY_FACTOR
