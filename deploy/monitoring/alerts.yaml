@@ -8,6 +8,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped."
+      # Every other rule needs a successful scrape.
+      - alert: TailwaterAllNodesDown
+        expr: absent(up{job="tailwater"} == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No node can be scraped. The cluster is down, or refuses the scrape token."
       - alert: TailwaterNodeNotReady
         expr: tailwater_ready == 0
         for: 10m

@@ -1,7 +1,5 @@
 # The critical alert resolves when the last node stops
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** The shipped `alerts.yaml`. Two of three nodes are killed, and `TailwaterGroupsWithoutLeader` fires. Then the third is killed.
@@ -16,6 +14,6 @@
 
 **Elsewhere.** The dashboard's "Groups without a leader" has the same expression. Every critical rule also loses its input if the scrape token is refused. The second plain `keys rotate` after the token was issued revokes it (2 of 2).
 
-**Workaround.** Add a critical rule on `max(up{job="tailwater"}) == 0`. That was not tested.
+**Fix.** The critical alert `TailwaterAllNodesDown` fires when no scrape has succeeded for a minute, which also covers a refused token and an empty list of targets. The dashboard's panel shows "No data" in that state.
 
-**Test.** [`total_outage_has_no_critical_alert.py`](../../tests/known-bugs/slow/total_outage_has_no_critical_alert.py) is expected to fail. The bug showed in its one run at f07b3f41: only a warning remained.
+**Test.** `deploy/monitoring/alerts.test.yaml` runs in Prometheus's own `promtool`, and fails without the rule.
