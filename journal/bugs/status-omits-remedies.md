@@ -1,7 +1,5 @@
 # The status names no remedy for several problems, and estimates a rebuild that is not running
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), who followed the manual on real processes at 61ca79ea.
 
 **Expected.** `docs/operations.md` says that `cluster status` prints a remedy for each problem that it finds. An estimate of the time left is `null`
@@ -14,8 +12,12 @@
 - With two nodes paused and 768 groups unavailable, it printed "Estimated time left: rebuild 53s", although no replica was moving. That was seen once.
   The first estimate of a real rebuild can be wrong by a factor of ten.
 
-**Cause.** Not examined.
+**Cause.** Only groups without a leader had remedies. The estimate counted the under-replicated groups that had a leader, so a group that lost its leader looked rebuilt.
 
-**Workaround.** The [alerts](../../docs/monitoring.md) and their [runbooks](../../docs/runbooks.md) cover a dead node, the store and the hot budget.
+**Fix.** The command prints a remedy for each of those states. It derives them from the nodes' fields, so `remedies` in the JSON still has only the commands that an outage needs. A group without a leader counts as
+remaining work.
 
-**Test.** [`status_omits_remedies.py`](../../tests/known-bugs/slow/status_omits_remedies.py) is expected to fail. The bug showed in its one run at f07b3f41: `remedies` was empty beside a dead node and a store outage. It does not cover the other observations.
+**What remains.** The first estimate of a real rebuild can still be wrong by a factor of ten. That was not examined.
+
+**Tests.** `print_remedies_for_stopped_node_store_errors_and_exhausted_hot_budget` in `crates/cli/tests/cluster/monitoring.rs`, and `estimate_no_rebuild_when_degraded_groups_lose_their_leaders` in
+`crates/placement`, which fails without the fix.

@@ -73,7 +73,12 @@ impl Progress {
             under_replicated_count += u64::from(observation.report.is_under_replicated(map.replica_count));
             *led_counts.entry(observation.leader).or_default() += 1;
         }
-        self.rebuild.add_sample(now, under_replicated_count);
+        // A group that has lost its leader is not rebuilt.
+        let leaderless_count = map.groups.len() as u64 - led_counts.values().sum::<u64>();
+        self.rebuild.add_sample(
+            now,
+            if under_replicated_count == 0 { 0 } else { under_replicated_count + leaderless_count },
+        );
         if let Some(group_count) = unsettled_group_count {
             self.moves.add_sample(now, group_count as u64);
         }

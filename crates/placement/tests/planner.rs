@@ -271,6 +271,18 @@ fn estimate_end_of_moves_and_of_rebuild_while_they_progress() {
 }
 
 #[test]
+fn estimate_no_rebuild_when_degraded_groups_lose_their_leaders() {
+    let mut model = Model::create_cluster("aaaaaa", 200, 3);
+    model.down_nodes.insert(3);
+    model.run_for(4);
+    model.down_nodes.insert(4);
+    for _ in 0..5 {
+        model.run_for(1);
+        assert_eq!(model.planner.estimate_remaining_seconds(&model.map).rebuild, None);
+    }
+}
+
+#[test]
 fn estimate_no_time_for_moves_once_last_move_has_ended() {
     let mut model = Model::create_cluster("aaa", 200, 3);
     model.add_nodes("a");

@@ -91,6 +91,21 @@ fn name_last_store_error_in_status_and_log() {
 }
 
 #[test]
+fn print_remedies_for_stopped_node_store_errors_and_exhausted_hot_budget() {
+    let mut cluster = start_cluster(build_tiering_options().with_setting("storage.hot_budget", "4MiB"));
+    let mut stream = RecordedStream::create(&cluster, 0, "chat/1");
+    cluster.set_store_faults(r#"{"outage": true}"#);
+    stream.append_generated_bytes(0, 5 * MIB);
+    cluster.kill_node(2);
+    let remedies = ["Start or reconnect the nodes [3]", "check the store", "exhausted storage.hot_budget"];
+    wait_until("the status names each remedy", || {
+        let output = run_tailwater(&["cluster", "status", "--endpoint", cluster.get_node_url(0)], b"");
+        let text = String::from_utf8(output.expect_success()).unwrap();
+        remedies.iter().all(|remedy| text.contains(remedy))
+    });
+}
+
+#[test]
 fn keep_serving_after_sighup_of_log_rotation() {
     let cluster = start_cluster(ClusterOptions { node_count: 1, ..ClusterOptions::default() });
     rustix::process::kill_process(cluster.get_node_pid(0), rustix::process::Signal::HUP).unwrap();

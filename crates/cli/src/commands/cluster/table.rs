@@ -45,7 +45,7 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
     }
     if status.groups_zone_dependent > 0 {
         lines.push(format!(
-            "Warning: {} groups would not survive the loss of a zone",
+            "Warning: {} groups would not survive the loss of a zone; use at least three zones of equal size",
             status.groups_zone_dependent
         ));
     }
@@ -63,6 +63,7 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
             node.connection_error.as_ref()?
         ))
     }));
+    lines.extend(format_unreachable_nodes(status));
     lines.extend(status.remedies.iter().cloned());
     lines.push(String::new());
     let rows: Vec<_> =
@@ -113,8 +114,28 @@ fn format_versions(status: &ClusterStatus) -> Option<String> {
     Some(text)
 }
 
+/// Groups without a leader have their own remedies, which a removal cannot replace.
+fn format_unreachable_nodes(status: &ClusterStatus) -> Option<String> {
+    let is_missing =
+        |node: &&NodeStatus| !node.is_reachable && matches!(node.state, NodeState::Active | NodeState::Dead);
+    let ids: Vec<_> = status.nodes.iter().filter(is_missing).map(|node| node.id).collect();
+    (!ids.is_empty() && status.groups_available == status.groups_total).then(|| {
+        format!(
+            "Start or reconnect the nodes {ids:?}. If one is lost, start it with an empty disk, or run `tailwater cluster remove`."
+        )
+    })
+}
+
 fn format_storage_warnings(nodes: &[NodeStatus]) -> Vec<String> {
     let mut lines = Vec::new();
+    let is_exhausted = |node: &&NodeStatus| (1..=node.untiered_bytes).contains(&node.hot_budget_bytes);
+    let exhausted_ids: Vec<_> = nodes.iter().filter(is_exhausted).map(|node| node.id).collect();
+    if !exhausted_ids.is_empty() {
+        lines.push(format!(
+            "Warning: the nodes {exhausted_ids:?} have exhausted storage.hot_budget, so appends can get 503; \
+             let them upload to the object store, or raise that budget"
+        ));
+    }
     let full_ids: Vec<_> = nodes.iter().filter(|node| node.is_disk_full).map(|node| node.id).collect();
     if !full_ids.is_empty() {
         lines.push(format!(
@@ -128,6 +149,10 @@ fn format_storage_warnings(nodes: &[NodeStatus]) -> Vec<String> {
         lines.push(format!(
             "Object store: recent errors on {error_count} of {node_count} nodes. Node {id}, {error}"
         ));
+        lines.push(
+            "If these errors continue, check the store and the object_store.* settings of those nodes."
+                .into(),
+        );
     }
     lines
 }
