@@ -1,7 +1,5 @@
 # Nodes on the small side of a partition stay ready
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** Three of 18 nodes, one from each zone, are cut off together from the other 15. Or two of five nodes in one zone are.
@@ -19,4 +17,9 @@ The check that counts all members and the coordinator (`crates/node/src/health/m
 
 **Elsewhere.** The same verdict ends a node's tails, and makes it check whether its permit is outdated (`ownership/service/permit.rs`).
 
-**Test.** [`partitioned_nodes_stay_ready.py`](../../tests/known-bugs/slow/partitioned_nodes_stay_ready.py) is expected to fail. The bug showed in its one run at 4966cee3: all three nodes stayed ready, and 49 of 60 appends failed.
+**Fix.** A node is unready once it reaches no coordinator, and over two thirds of the other members have failed its calls. It keeps its leaderships and tails, unlike a node that has no quorum in most of its groups.
+The small side may hold the quorum of some groups, which nobody else can serve.
+
+**What remains.** A small side that has the metadata group's quorum stays ready. So does a side with over a third of the nodes.
+
+**Test.** `become_unready_on_small_side_of_partition` in `crates/node/tests/lifecycle/readiness.rs` fails without the fix.

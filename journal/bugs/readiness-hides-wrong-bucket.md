@@ -1,7 +1,5 @@
 # `/readyz` of a new node with a wrong bucket names a false cause
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), who followed the manual on real processes at 61ca79ea.
 
 **Trigger.** A new node has a wrong `object_store.url`. Its seeds run.
@@ -10,8 +8,8 @@
 
 **Observed.** It answers "the node has no cluster; run `tailwater cluster init` or start its seeds". Only the node's log names the bucket.
 
-**Cause.** Not examined.
+**Cause.** The join only logged its refusal, and the message depended only on whether the node had a cluster.
 
-**Workaround.** Read the log of a node that does not join. Do not run `cluster init` on it.
+**Fix.** The node keeps that refusal, and every `not_ready` answer has it.
 
-**Test.** [`readiness_hides_wrong_bucket.py`](../../tests/known-bugs/slow/readiness_hides_wrong_bucket.py) is expected to fail. The bug showed in its one run at f07b3f41: the answer was the same.
+**Test.** `name_other_store_as_obstacle_of_new_node` in `crates/node/tests/lifecycle/store_binding.rs` checks the kept text.

@@ -1,7 +1,5 @@
 # Without a coordinator, a rebooted node stays unready and names a false cause
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** 18 nodes in two cells. Two voters of the metadata group are down. A node of the other cell, whose groups are all complete, reboots uncleanly. An empty disk has the same effect.
@@ -17,6 +15,7 @@ has a quorum.
 **Cause.** `crates/node/src/report.rs` counts `RejoinProgress::AwaitingCoordinator` as one missing voter, and only a message from a coordinator ends it. The wait is deliberate, because the cached map may be
 outdated (`journal/placement.md` § What tests found). The manual omits it, and the message hides it.
 
-**Elsewhere.** None seen.
+**Fix.** `/readyz` says that the node waits for a coordinator, and the manual has that condition. The wait remains: a node that became ready on an outdated map could lack a replica that its groups count on, and a
+rolling restart would then stop the next node.
 
-**Test.** [`rebooted_node_unready_without_coordinator.py`](../../tests/known-bugs/slow/rebooted_node_unready_without_coordinator.py) is expected to fail. The bug showed in its one run at 4966cee3: the answer was the same.
+**Test.** `name_missing_coordinator_as_cause_on_empty_disk` in `crates/node/tests/lifecycle/readiness.rs` fails without the fix.

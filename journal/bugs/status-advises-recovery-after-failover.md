@@ -1,7 +1,5 @@
 # Above 32 nodes, the status advises `cluster recover` after the coordinator alone has crashed
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** 36 nodes. The coordinator gets SIGKILL while the status is polled through other nodes.
@@ -19,4 +17,6 @@ their reports, but keeps only the errors.
 
 **Elsewhere.** The advice to run `trust-disk` uses the same list of unreachable nodes.
 
-**Test.** [`status_advises_recovery_after_failover.py`](../../tests/known-bugs/slow/status_advises_recovery_after_failover.py) is expected to fail. The bug showed in its one run at 4966cee3: the advice appeared in 4 of 6 rounds.
+**Fix.** The coordinator's summary is used only if every node that it takes for silent also fails the direct call. Otherwise all nodes are polled, as without a coordinator.
+
+**Test.** `advise_no_recovery_while_coordinator_of_large_cluster_lacks_reports` in `crates/node/tests/lifecycle/readiness.rs` fails without the fix.

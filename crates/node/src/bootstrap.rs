@@ -422,13 +422,12 @@ impl EmptyNode {
                     }));
                 }
                 // Objects that a node uploads to another bucket are lost to the cluster.
-                if find_catalog(&*self.node.environment.object_store, cluster_id, ADMISSION_CATALOG_TIMEOUT)
-                    .await
-                    == Some(false)
-                {
-                    tracing::warn!(
-                        "not joining: object_store.url has no {cluster_id}/cluster.json; use the cluster's URL"
-                    );
+                let store = &*self.node.environment.object_store;
+                let obstacle = (find_catalog(store, cluster_id, ADMISSION_CATALOG_TIMEOUT).await == Some(false))
+                    .then(|| format!("not joining: object_store.url has no {cluster_id}/cluster.json; use the cluster's URL"));
+                self.node.join_obstacle.lock().clone_from(&obstacle);
+                if let Some(obstacle) = obstacle {
+                    tracing::warn!("{obstacle}");
                     break;
                 }
                 let change = MemberChange::Join(node.clone());

@@ -203,6 +203,11 @@ impl Node {
         Some(self.get_joined()?.cluster.descriptor.clone())
     }
 
+    /// Returns why this empty node has declined to join the cluster of its seeds.
+    pub fn find_join_obstacle(&self) -> Option<String> {
+        self.local.join_obstacle.lock().clone()
+    }
+
     /// Returns the workers' input queues, for the transport.
     pub fn get_mailboxes(&self) -> &Mailboxes {
         &self.local.workers.mailboxes

@@ -204,16 +204,17 @@ impl Reporter {
             _ if matches!(impairment, Some(Impairment::AwaitingPermit | Impairment::Superseded)) => {
                 impairment.map(|cause| cause.to_string())
             }
-            MemberState::Active | MemberState::Dead => (missing_voter_count > 0)
-                .then(|| format!("{missing_voter_count} replicas are not verified yet"))
-                .or_else(|| {
-                    Some(
-                        self.health
-                            .get_impairment()
-                            .or(is_catching_up.then_some(Impairment::CatchingUp))?
-                            .to_string(),
-                    )
-                }),
+            _ if missing_voter_count > 0 => Some(match *self.rejoin_progress.lock() {
+                RejoinProgress::AwaitingCoordinator => {
+                    "the node's replicas are not verified until a coordinator has confirmed which ones it holds".into()
+                }
+                _ => format!("{missing_voter_count} replicas are not verified yet"),
+            }),
+            // A minority keeps its leaderships and tails, because only it can serve the groups whose quorum it has.
+            MemberState::Active | MemberState::Dead => impairment
+                .or(self.cluster.is_in_minority().then_some(Impairment::CutOff))
+                .or(is_catching_up.then_some(Impairment::CatchingUp))
+                .map(|cause| cause.to_string()),
         }
     }
 

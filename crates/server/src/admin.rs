@@ -117,17 +117,20 @@ pub(crate) async fn handle_admin_request(
 }
 
 /// Explains why a starting node does not serve streams.
-pub(crate) fn describe_startup(server: &Server) -> &'static str {
-    match server.node.get_descriptor() {
-        Some(_) => "the node is checking its node.id and its object store, or recovering its data directory",
-        None => "the node has no cluster; run `tailwater cluster init` or start its seeds",
+pub(crate) fn describe_startup(server: &Server) -> String {
+    match (server.node.get_descriptor(), server.node.find_join_obstacle()) {
+        (Some(_), _) => {
+            "the node is checking its node.id and its object store, or recovering its data directory".into()
+        }
+        (None, Some(obstacle)) => obstacle,
+        (None, None) => "the node has no cluster; run `tailwater cluster init` or start its seeds".into(),
     }
 }
 
 pub(crate) async fn check_readiness(server: &Server) -> AdminResponse {
     let phase = *server.phase.borrow();
     let cause = match phase {
-        Phase::Starting => describe_startup(server).into(),
+        Phase::Starting => describe_startup(server),
         Phase::Draining | Phase::Stopping => "the node is shutting down".into(),
         Phase::Serving => match server.node.find_unready_cause().await {
             None => return build_text("text/plain", "ok\n".into()),

@@ -111,6 +111,7 @@ impl ClusterView {
             hint: Mutex::default(),
             report_requested: Notify::new(),
             unanswered_report_count: Default::default(),
+            are_most_members_silent: Default::default(),
             coordination: Mutex::default(),
             observed_positions: Mutex::default(),
             informed_observers: Mutex::default(),

@@ -16,7 +16,7 @@ pub(crate) mod service;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -52,6 +52,8 @@ pub(crate) struct ClusterView {
     report_requested: Notify,
     /// The reports to other nodes since one of them named a live coordinator, or answered while a third was reachable.
     unanswered_report_count: AtomicU64,
+    /// Whether over two thirds of the other members have failed their last call since the coordinator was lost.
+    are_most_members_silent: AtomicBool,
     /// Present while this node is the coordinator.
     coordination: Mutex<Option<coordinator::Coordination>>,
     /// The last WAL position that each node has sent to this one, with the sender's admission version.
@@ -68,6 +70,11 @@ impl ClusterView {
     /// Returns whether no node has answered for several report intervals.
     pub(crate) fn are_reports_unanswered(&self) -> bool {
         self.unanswered_report_count.load(Ordering::Relaxed) > MAX_UNANSWERED_REPORT_COUNT
+    }
+
+    /// Returns whether this node reaches no coordinator, and has found most members unreachable.
+    pub(crate) fn is_in_minority(&self) -> bool {
+        self.are_reports_unanswered() && self.are_most_members_silent.load(Ordering::Relaxed)
     }
 
     pub(crate) fn send_cluster_message(&self, destination: NodeId, message: &ClusterMessage) {

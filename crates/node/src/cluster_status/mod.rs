@@ -319,19 +319,21 @@ impl StatusCollector {
     }
 
     /// Returns the coordinator's status with the connection errors of the nodes that do not report to it.
-    /// Returns `None` if one of those rejects the call, because the coordinator's remedies assume that they are down.
+    /// Returns `None` if one of those answers or rejects the call, because the coordinator's remedies assume that they are down.
     async fn fetch_cached_status(&self, reporter: Option<&Reporter>) -> Option<ClusterStatus> {
         let address = self.node.addresses.find_address(self.cluster.find_coordinator()?)?;
         let request = ControlRequest::GetCachedStatus(self.cluster.descriptor.cluster_id);
         let text: String = self.node.call_node(&address, &request).await.ok()?;
         let mut status = serde_json::from_str::<Option<ClusterStatus>>(&text).ok()??;
         let silent_nodes = status.nodes.iter().filter(|node| !node.is_reachable).map(|node| NodeId(node.id));
-        let errors = self.poll_nodes(silent_nodes.collect(), reporter).await.errors;
+        let silent_nodes: Vec<_> = silent_nodes.collect();
+        let errors = self.poll_nodes(silent_nodes.clone(), reporter).await.errors;
         for node in &mut status.nodes {
             node.connection_error = errors.get(&NodeId(node.id)).map(ToString::to_string);
         }
         status.node_id = self.node.config.node_id.0;
-        (!errors.values().any(is_rejection)).then_some(status)
+        let is_down = |node| errors.get(node).is_some_and(|error| !is_rejection(error));
+        silent_nodes.iter().all(is_down).then_some(status)
     }
 
     /// This node's own report needs no connection.

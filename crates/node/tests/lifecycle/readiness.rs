@@ -239,3 +239,67 @@ fn name_connection_error_in_cached_status_of_large_cluster() {
         assert_eq!(errors, [(33, "connection refused")]);
     });
 }
+
+#[test]
+fn advise_no_recovery_while_coordinator_of_large_cluster_lacks_reports() {
+    run_test(async |mut launcher| {
+        (launcher.seed_count, launcher.worker_count) = (34, 1);
+        let processes: Vec<_> =
+            (1..=34).map(|id| launcher.start_node(id, &Machine::default()).unwrap()).collect();
+        processes[0].node.initialize_cluster(34, None).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        let map = processes[0].node.get_cluster_map().unwrap();
+        let metadata_voters = &map.get_group(map.get_metadata_group()).voters;
+        let is_unrelated = |voters: &[NodeId]| voters.iter().all(|node| !metadata_voters.contains(node));
+        let voters = &map.groups.iter().find(|group| is_unrelated(&group.voters)).unwrap().voters;
+        // A new coordinator lacks reports in the same way, but for under a second.
+        let links = voters.iter().flat_map(|node| (1..=34).map(|id| (node.0, id)));
+        launcher.add_faults(|faults| faults.cut_links.extend(links));
+        sleep(Duration::from_secs(6)).await;
+        let status = processes[metadata_voters[0].0 as usize - 1].node.get_cluster_status().await;
+        assert!(!status.remedies.concat().contains("cluster recover"), "{:?}", status.remedies);
+        assert!(status.nodes.iter().all(|node| node.is_reachable));
+    });
+}
+
+#[test]
+fn become_unready_on_small_side_of_partition() {
+    run_test(async |mut launcher| {
+        let machines: [Machine; 5] = Default::default();
+        let mut start_node = |index: usize| launcher.start_node(index as u32 + 1, &machines[index]).unwrap();
+        let mut processes: Vec<_> = (0..5).map(&mut start_node).collect();
+        processes[0].node.initialize_cluster(20, None).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        let small_side = processes.split_off(3);
+        assert!(small_side[0].is_ready().await);
+        drop(processes);
+        sleep(Duration::from_secs(15)).await;
+        for process in &small_side {
+            let cause = process.node.find_unready_cause().await;
+            assert!(cause.as_ref().is_some_and(|cause| cause.contains("cut off")), "{cause:?}");
+        }
+        let _large_side: Vec<_> = (0..3).map(start_node).collect();
+        wait_until(async || small_side[0].is_ready().await && small_side[1].is_ready().await).await;
+    });
+}
+
+#[test]
+fn name_missing_coordinator_as_cause_on_empty_disk() {
+    run_test(async |mut launcher| {
+        let machines: [Machine; 7] = Default::default();
+        let mut processes: Vec<_> =
+            (1..).zip(&machines).map(|(id, machine)| launcher.start_node(id, machine).unwrap()).collect();
+        processes[0].node.initialize_cluster(1, None).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        let map = processes[0].node.get_cluster_map().unwrap();
+        let id = (4..=7).find(|&id| !map.list_used_nodes().contains(&NodeId(id))).unwrap();
+        let stopped_nodes = [&map.get_group(map.get_metadata_group()).voters[..2], &[NodeId(id)]].concat();
+        processes.retain(|process| !stopped_nodes.contains(&process.node.get_config().node_id));
+        sleep(Duration::from_secs(10)).await;
+        launcher.seed_count = 7;
+        let process = launcher.start_node(id, &Machine::default()).unwrap();
+        sleep(Duration::from_secs(30)).await;
+        let cause = process.node.find_unready_cause().await;
+        assert!(cause.as_ref().is_some_and(|cause| cause.contains("coordinator")), "{cause:?}");
+    });
+}

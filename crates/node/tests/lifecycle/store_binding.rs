@@ -588,3 +588,14 @@ fn refuse_to_initialize_in_store_without_create_only_puts() {
         processes[0].node.initialize_cluster(8, None).await.unwrap();
     });
 }
+
+#[test]
+fn name_other_store_as_obstacle_of_new_node() {
+    run_test(async |mut launcher| {
+        let (_machines, _processes) = launcher.create_cluster().await;
+        connect_store(&mut launcher, 4, InMemory::new());
+        let process = launcher.start_node(4, &Machine::default()).unwrap();
+        sleep(Duration::from_secs(10)).await;
+        assert!(process.node.find_join_obstacle().is_some_and(|cause| cause.contains("object_store.url")));
+    });
+}

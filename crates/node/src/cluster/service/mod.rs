@@ -226,6 +226,7 @@ impl ClusterAgent {
             sleep(get_interval(&self.cluster.get_map())).await;
             if self.cluster.find_coordinator().is_some() {
                 silent_nodes.clear();
+                self.cluster.are_most_members_silent.store(false, Ordering::Relaxed);
                 continue;
             }
             let request =
@@ -236,6 +237,7 @@ impl ClusterAgent {
             // The few nodes that are cut off together with this one must not keep it ready.
             let silent_count = nodes.iter().filter(|node| silent_nodes.contains(*node)).count();
             let counts_answers = 3 * silent_count <= 2 * (nodes.len() - 1);
+            self.cluster.are_most_members_silent.store(!counts_answers, Ordering::Relaxed);
             let pushes = batch.iter().map(|&node| self.push_map(node, request, counts_answers));
             for (&node, has_answered) in batch.iter().zip(join_all(pushes.collect::<Vec<_>>()).await) {
                 _ = if has_answered { silent_nodes.remove(&node) } else { silent_nodes.insert(node) };
