@@ -30,7 +30,7 @@ readonly feature_scenarios=(
 )
 readonly overload_scenarios=(
   outage-70000 overload-chat-240000 overload-storm-240000 overload-spread-300000 overload-batches-400000
-  overload-hot-stream-300000 overload-large-300
+  overload-hot-stream-300000 overload-large-300 short-timeouts-batches-90000 short-timeouts-50000
 )
 readonly port=${BENCHMARK_PORT:-15437}
 endpoints=http://127.0.0.1:$port,http://127.0.0.1:$((port + 1)),http://127.0.0.1:$((port + 2))
@@ -203,7 +203,7 @@ run_scenario() {
     tls) start_secure_cluster ;;
     spread) start_cluster 1 --set node.memory_budget=1GiB ;;
     rebuild) start_cluster 1 --set node.memory_budget=2GiB ;;
-    read-cost-hot) start_cluster 1 ;;
+    read-cost-hot | short-timeouts*) start_cluster 1 ;;
     read-cost-cold) start_cluster 1 --set tiering.flush_interval=2s --set tiering.hot_retention=0s ;;
     *-cold) start_cluster 2 --set tiering.flush_interval=2s --set tiering.hot_retention=0s ;;
     *) start_cluster 2 ;;
@@ -238,6 +238,9 @@ run_scenario() {
     rebuild) measure_rebuild "$number" ;;
     lines) measure_lines "$number" ;;
     outage) measure_outage "$number" ;;
+    short-timeouts) measure_short_timeouts "$number" retry-after ;;
+    short-timeouts-batches) measure_short_timeouts "$number" retry-after --batch-interval 1ms ;;
+    short-timeouts-storm) measure_short_timeouts "$number" immediate --batch-interval 1ms ;;
     overload-chat) measure_overload "$number" --max-in-flight 5 ;;
     overload-storm) measure_overload "$number" --max-in-flight 5 --retry-policy immediate ;;
     overload-spread) measure_overload "$number" --workload spread --streams 60000 ;;

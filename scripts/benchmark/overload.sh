@@ -38,3 +38,23 @@ measure_outage() {
   print_report main '"\(format_outcome); thousands of appends by second: "
     + ([.timeline[].acknowledgement.count / 1000 | round] | join(" "))'
 }
+
+# measure_short_timeouts RATE RETRY_POLICY [OPTION...]
+# All nodes are paused for 2 s. A quarter of the load repeats each request after 200 ms, and the rest has RETRY_POLICY.
+measure_short_timeouts() {
+  local name generator_pids=() options=(--routing leader --share-connections --timer-resolution 1ms "${@:3}")
+  generate_load main "${outage_run_seconds}s" --rate $(($1 * 3 / 4)) --retry-policy "$2" "${options[@]}" &
+  generator_pids+=($!)
+  generate_load short "${outage_run_seconds}s" --rate $(($1 / 4)) --request-timeout 200ms "${options[@]}" &
+  generator_pids+=($!)
+  sleep "$warmup_seconds"
+  kill -STOP "${node_pids[@]}"
+  sleep 2
+  kill -CONT "${node_pids[@]}"
+  echo
+  for name in main short; do
+    wait "${generator_pids[0]}" || exit_code=1
+    generator_pids=("${generator_pids[@]:1}")
+    print_report "$name" "\"  $name: \(format_main); \([.timeline[].delivery | select(.p99_ms > 500)] | length) s with a p99 over 500 ms\""
+  done
+}

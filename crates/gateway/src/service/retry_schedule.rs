@@ -90,9 +90,15 @@ impl MeteredSlotQueue {
 pub(super) struct RetrySchedule {
     reads: SlotQueue,
     writes: MeteredSlotQueue,
+    refusal_count: Cell<u64>,
 }
 
 impl RetrySchedule {
+    /// Returns the number of earlier calls.
+    pub fn count_refusal(&self) -> u64 {
+        self.refusal_count.replace(self.refusal_count.get() + 1)
+    }
+
     /// Returns the seconds that a reader must wait for the object store.
     pub fn reserve_read_slot(&self, now: Instant) -> u16 {
         let interval = TARGET_READ_DELAY.saturating_sub(self.reads.get_backlog(now));

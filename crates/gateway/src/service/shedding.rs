@@ -19,6 +19,8 @@ const LOW_RATE_CLIENT_WRITE_COUNT: usize = 64;
 pub(super) const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(200);
 /// The refusal of a shed write waits for its stream's next turn, but at most this long.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
+/// Replaces those delays for every other response while clients time out, which could otherwise never read a `Retry-After`.
+const SHORT_REFUSAL_DELAY: Duration = Duration::from_millis(10);
 /// While the process is nearly out of memory, the router's writes in this range refuse none to all of the streams
 /// of busy clients. Refusing at random would leave gaps, behind which the admitted appends would hold that memory.
 const RESTRICTED_WRITE_BYTES: Range<u64> = 2 << 20..3 << 20;
@@ -74,10 +76,18 @@ impl StreamService {
         )
     }
 
+    /// Returns the time for which a response holds refusals whose usual delay is `delay`.
+    ///
+    /// The responses that keep their delay still limit the clients that ignore `Retry-After`.
+    pub(super) fn choose_refusal_delay(&self, delay: Duration) -> Duration {
+        let is_short = self.router.has_client_timeouts() && self.retries.count_refusal().is_multiple_of(2);
+        if is_short { SHORT_REFUSAL_DELAY } else { delay }
+    }
+
     /// Waits for `delay`, unless too many refusals wait.
     pub(super) async fn wait_before_refusal(&self, delay: Duration) {
         if let Some(_reservation) = self.metrics.budgets.refusals.try_reserve_bytes(REFUSAL_BYTES) {
-            tokio::time::sleep(delay).await;
+            tokio::time::sleep(self.choose_refusal_delay(delay)).await;
         }
     }
 }

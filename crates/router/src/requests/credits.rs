@@ -129,6 +129,8 @@ pub(super) struct Credits {
     has_sendable_writes: bool,
     /// Whether any queue may refuse writes.
     is_shedding: bool,
+    /// Whether any queue outlasts the timeouts of its clients.
+    has_client_timeouts: bool,
 }
 
 impl Credits {
@@ -161,6 +163,15 @@ impl Credits {
         self.has_sendable_writes |= account.has_queued_writes();
     }
 
+    /// Notes that `node` had already stored a write of `class`.
+    pub fn record_duplicate(&mut self, node: NodeId, class: ClientClass) {
+        self.accounts.entry(node).or_default().monitors[class as usize].record_duplicate();
+    }
+
+    pub fn has_client_timeouts(&self) -> bool {
+        self.has_client_timeouts
+    }
+
     pub fn is_shedding(&self) -> bool {
         self.is_shedding
     }
@@ -173,7 +184,7 @@ impl Credits {
 
     /// Also forgets the nodes that are not in use.
     pub fn advance_time(&mut self, elapsed_time: Millis) {
-        self.is_shedding = false;
+        (self.is_shedding, self.has_client_timeouts) = (false, false);
         self.accounts.retain(|_, account| {
             let has_new_answer = std::mem::take(&mut account.has_new_answer);
             account.clock += if has_new_answer { elapsed_time } else { 0 };
@@ -182,6 +193,7 @@ impl Credits {
             }
             let is_shedding = account.monitors.iter().any(QueueMonitor::is_shedding);
             self.is_shedding |= is_shedding;
+            self.has_client_timeouts |= account.monitors.iter().any(QueueMonitor::has_client_timeouts);
             let Balance { used_unit_counts, bulk_unit_count, .. } = account.balance;
             has_new_answer
                 || is_shedding

@@ -113,6 +113,9 @@ impl Requests {
             }
             Reply::Applied { outcome, index, feedback } if is_write => {
                 self.credits.release_units(sender, &mut self.entries[slot], Some(feedback.credit));
+                if matches!(outcome, Outcome::Duplicate(_)) {
+                    self.credits.record_duplicate(sender, self.entries[slot].client_class);
+                }
                 self.routes[group.0 as usize].known_index = index;
                 self.end_attempt(slot);
                 self.confirm_leader(group, sender);

@@ -31,6 +31,12 @@ const ROTATION_PERIOD: Millis = 8_192;
 const QUEUE_DELAY_RANGE: Range<Millis> = 100..400;
 /// Higher ranks are refused only near [`MAX_CREDIT_WAIT`], so they keep the leader busy after the onset.
 const RESERVE_RANK: Millis = ROTATION_PERIOD / 8 * 7;
+/// A queue outlasts its clients' timeouts if over one in this many of its writes are duplicates.
+const DUPLICATE_SHARE_DIVISOR: u64 = 8;
+/// That must last this long, because any failover causes a burst of duplicates.
+const DUPLICATE_ONSET_TIME: Millis = 500;
+/// Replaces [`QUEUE_DELAY_RANGE`] for such a queue, and covers all ranks.
+const SHORT_QUEUE_DELAY_RANGE: Range<Millis> = 20..80;
 /// Shedding ends when the queue has been short for this long.
 const RELEASE_DELAY: Millis = 1_500;
 
@@ -41,6 +47,8 @@ enum SheddingScope {
     None,
     HotGroups,
     AllStreams,
+    /// Clients repeat their writes while these wait, so a long queue would hold mostly copies.
+    AllStreamsEarly,
 }
 
 /// Measures one queue of writes.
@@ -48,6 +56,10 @@ enum SheddingScope {
 pub(super) struct QueueMonitor {
     /// Writes that were sent since the last update of `drain_rate`.
     sent_count: u64,
+    /// Writes that were answered as duplicates in that time.
+    duplicate_count: u64,
+    /// Grows while many of the queued writes are duplicates, and otherwise shrinks.
+    duplicate_time: Millis,
     /// A moving average, in writes per second.
     drain_rate: u64,
     scope: SheddingScope,
@@ -59,7 +71,7 @@ impl QueueMonitor {
     /// A hot group delays no other stream, so its waits do not widen the scope to them.
     pub fn record_wait(&mut self, wait: Millis, is_hot_group: bool) {
         if wait > ONSET_WAIT && !is_hot_group {
-            self.scope = SheddingScope::AllStreams;
+            self.scope = self.scope.max(SheddingScope::AllStreams);
         } else if wait > HOT_GROUP_ONSET_WAIT {
             self.scope = self.scope.max(SheddingScope::HotGroups);
         }
@@ -67,6 +79,14 @@ impl QueueMonitor {
 
     pub fn record_sent_write(&mut self) {
         self.sent_count += 1;
+    }
+
+    pub fn record_duplicate(&mut self) {
+        self.duplicate_count += 1;
+    }
+
+    pub fn has_client_timeouts(&self) -> bool {
+        self.scope == SheddingScope::AllStreamsEarly
     }
 
     /// Returns whether the queue may refuse writes.
@@ -77,8 +97,18 @@ impl QueueMonitor {
     /// `has_new_answer` tells whether the node has answered within `elapsed_time`.
     pub fn advance_time(&mut self, elapsed_time: Millis, queue_length: usize, has_new_answer: bool) {
         if has_new_answer {
-            let rate = std::mem::take(&mut self.sent_count) * 1000 / elapsed_time;
-            self.drain_rate = (3 * self.drain_rate + rate) / 4;
+            let sent_count = std::mem::take(&mut self.sent_count);
+            self.drain_rate = (3 * self.drain_rate + sent_count * 1000 / elapsed_time) / 4;
+            let has_many_duplicates =
+                std::mem::take(&mut self.duplicate_count) * DUPLICATE_SHARE_DIVISOR > sent_count;
+            self.duplicate_time = if has_many_duplicates && queue_length > 0 {
+                DUPLICATE_ONSET_TIME.min(self.duplicate_time + elapsed_time)
+            } else {
+                self.duplicate_time.saturating_sub(elapsed_time)
+            };
+            if self.duplicate_time == DUPLICATE_ONSET_TIME {
+                self.scope = SheddingScope::AllStreamsEarly;
+            }
         }
         self.release_delay = self.release_delay.saturating_sub(elapsed_time);
         if self.predict_delay(queue_length) >= HOT_GROUP_QUEUE_DELAY / 2 {
@@ -96,6 +126,8 @@ impl QueueMonitor {
     fn sheds_write(&self, queue_length: usize, rank: Millis, is_hot_group: bool) -> bool {
         let tolerated_delay = if is_hot_group && self.is_shedding() {
             HOT_GROUP_QUEUE_DELAY
+        } else if self.scope == SheddingScope::AllStreamsEarly {
+            interpolate_rank(rank, 0..ROTATION_PERIOD, SHORT_QUEUE_DELAY_RANGE)
         } else if self.scope != SheddingScope::AllStreams {
             return false;
         } else if rank < RESERVE_RANK {
@@ -122,6 +154,11 @@ pub(super) fn hash_name(name: &StreamName) -> u64 {
 }
 
 impl RouterHandle {
+    /// Returns whether the clients of some overloaded queue repeat their writes before they get the results.
+    pub fn has_client_timeouts(&self) -> bool {
+        self.inspect_router(|router| router.requests.credits.has_client_timeouts())
+    }
+
     /// Returns whether the memory of writes exceeds the limit that the rank of `name` selects from `limits`.
     pub fn exceeds_write_share(&self, name: &StreamName, limits: Range<u64>) -> bool {
         self.inspect_router(|router| {

@@ -28,7 +28,16 @@ fn acknowledge_request(harness: &Harness, request: &SentRequest) {
 }
 
 fn grant_credit(harness: &Harness, request: &SentRequest, credit: u16) {
-    let outcome = Outcome::Appended(build_acknowledgement(StreamOffset(1)));
+    send_outcome(harness, request, Outcome::Appended, credit);
+}
+
+fn send_outcome(
+    harness: &Harness,
+    request: &SentRequest,
+    build_outcome: fn(Acknowledgement) -> Outcome,
+    credit: u16,
+) {
+    let outcome = build_outcome(build_acknowledgement(StreamOffset(1)));
     let feedback = LeaderFeedback { credit, commit_microseconds: 0 };
     harness.send_reply(request, Reply::Applied { outcome, index: LogIndex(1), feedback });
 }
@@ -44,6 +53,8 @@ struct Overload {
     writes: Vec<(String, Duration, Task<Write>)>,
     finished_writes: Vec<FinishedWrite>,
     requests: VecDeque<SentRequest>,
+    /// How many of each tick's answers are duplicates.
+    duplicate_count: usize,
 }
 
 #[derive(Debug)]
@@ -60,7 +71,13 @@ impl Overload {
 
     fn with_budget(memory_budget_bytes: usize) -> Self {
         let harness = Harness::with_config(GROUP_COUNT, memory_budget_bytes, 1);
-        Self { harness, writes: Vec::new(), finished_writes: Vec::new(), requests: VecDeque::new() }
+        Self {
+            harness,
+            writes: Vec::new(),
+            finished_writes: Vec::new(),
+            requests: VecDeque::new(),
+            duplicate_count: 0,
+        }
     }
 
     /// Offers one write to each of `names`, and returns which were admitted.
@@ -76,8 +93,10 @@ impl Overload {
         };
         let admissions = names.map(offer_write).collect();
         self.requests.extend(harness.take_requests());
-        for request in self.requests.drain(..self.requests.len().min(100)) {
-            acknowledge_request(harness, &request);
+        for (index, request) in self.requests.drain(..self.requests.len().min(100)).enumerate() {
+            let build_outcome =
+                if index < self.duplicate_count { Outcome::Duplicate } else { Outcome::Appended };
+            send_outcome(harness, &request, build_outcome, WINDOW_SIZE as u16);
         }
         self.writes.retain_mut(|(name, start_time, write)| {
             let Some(result) = write.poll_output() else { return true };
@@ -241,6 +260,36 @@ fn shed_whole_streams_in_turn_and_keep_leader_busy() {
     (0..100).for_each(|_| drop(overload.run_tick(list_names(0))));
     for _ in 0..20 {
         assert_eq!(overload.run_tick(list_names(1000)), [true; 1000], "shedding has not ended");
+    }
+}
+
+#[test]
+fn keep_queue_short_while_clients_repeat_waiting_writes() {
+    let mut overload = Overload { duplicate_count: 25, ..Overload::new() };
+    (0..100).for_each(|_| drop(overload.run_tick(list_names(200))));
+    overload.finished_writes.clear();
+    // The duplicates end once the clients get their results in time.
+    overload.duplicate_count = 0;
+    (0..410).for_each(|_| drop(overload.run_tick(list_names(200))));
+    assert_eq!(overload.finished_writes.len(), 410 * 100);
+    for write in &overload.finished_writes {
+        assert!(write.is_stored && write.delay_ms <= 200, "{write:?}");
+    }
+    assert!(overload.harness.router.has_client_timeouts());
+
+    (0..100).for_each(|_| drop(overload.run_tick(list_names(0))));
+    assert!(!overload.harness.router.has_client_timeouts());
+}
+
+#[test]
+fn shed_nothing_for_duplicates_of_failover_or_without_queue() {
+    let mut overload = Overload { duplicate_count: 100, ..Overload::new() };
+    for _ in 0..100 {
+        assert_eq!(overload.run_tick(list_names(100)), [true; 100]);
+    }
+    for tick in 0..60 {
+        overload.duplicate_count = if tick < 20 { 100 } else { 0 };
+        assert_eq!(overload.run_tick(list_names(200)), [true; 200]);
     }
 }
 
