@@ -1,7 +1,5 @@
 # Health checks of an unready node fire the critical alert `TailwaterServerErrors`
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** The shipped `haproxy.cfg` and `alerts.yaml`, and `tailwater cluster drain 3` as in `docs/operations.md`. The node keeps running for five minutes.
@@ -16,4 +14,6 @@
 
 **Elsewhere** (not run): every state that is unready for over five minutes, such as a disk's replacement or a long catch-up, and the readiness probe in `tailwater.yaml`. The rule could use `tailwater_refusals_total`.
 
-**Test.** [`readiness_checks_fire_server_errors.py`](../../tests/known-bugs/slow/readiness_checks_fire_server_errors.py) is expected to fail. The bug showed in its one run at f07b3f41: the critical alert was pending.
+**Fix.** The answers to health checks are not counted as errors.
+
+**Test.** `count_no_server_error_for_readiness_checks_of_drained_node` in `crates/cli/tests/cluster/monitoring.rs` fails without the fix.

@@ -308,7 +308,9 @@ fn add_gateway_metrics(output: &mut Exposition, server: &Server) {
     add_sum("http_requests_total", "Requests received.", |m| &m.requests);
     add_sum("http_client_errors_total", "Responses with a 4xx status.", |m| &m.client_errors);
     add_sum("http_denied_requests_total", "Responses with the status 401.", |m| &m.denied_requests);
-    add_sum("http_server_errors_total", "Responses with a 5xx status.", |m| &m.server_errors);
+    add_sum("http_server_errors_total", "Responses with a 5xx status, except those of /readyz.", |m| {
+        &m.server_errors
+    });
     add_sum("appends_total", "Appends acknowledged, without duplicates.", |m| &m.appends);
     add_sum("appended_bytes_total", "Bytes in those appends.", |m| &m.appended_bytes);
     add_sum("duplicate_appends_total", "Appends answered as duplicates.", |m| &m.duplicate_appends);

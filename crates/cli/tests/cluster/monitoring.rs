@@ -106,6 +106,18 @@ fn print_remedies_for_stopped_node_store_errors_and_exhausted_hot_budget() {
 }
 
 #[test]
+fn count_no_server_error_for_readiness_checks_of_drained_node() {
+    let cluster = start_cluster(ClusterOptions { node_count: 4, ..ClusterOptions::default() });
+    let url = cluster.get_node_url(3);
+    run_tailwater(&["cluster", "drain", "4", "--no-wait", "--endpoint", cluster.get_node_url(0)], b"")
+        .expect_success();
+    wait_until("the node is drained", || {
+        send_once("GET", &format!("{url}/readyz"), &[], b"").get_text().contains("drained")
+    });
+    assert_eq!(cluster.get_metric(3, "tailwater_http_server_errors_total"), 0.0);
+}
+
+#[test]
 fn keep_serving_after_sighup_of_log_rotation() {
     let cluster = start_cluster(ClusterOptions { node_count: 1, ..ClusterOptions::default() });
     rustix::process::kill_process(cluster.get_node_pid(0), rustix::process::Signal::HUP).unwrap();

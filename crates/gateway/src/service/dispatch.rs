@@ -82,6 +82,8 @@ struct ResponseOptions {
     /// The index of the request's origin, if it is allowed.
     origin_index: Option<usize>,
     is_event_source: bool,
+    /// The 503 of an unready node is no error.
+    is_health_check: bool,
     /// Whether the response may name a node's URL.
     allows_routes: bool,
 }
@@ -195,6 +197,7 @@ impl RequestDispatcher {
             options: ResponseOptions {
                 origin_index: guard.find_origin(&credentials),
                 is_event_source: is_sse && is_event_source(headers),
+                is_health_check: !needs_token && is_health_path(head.path),
                 allows_routes: false,
             },
             subject_id: None,
@@ -438,6 +441,7 @@ impl RequestDispatcher {
         options: ResponseOptions,
     ) -> Response {
         match &result {
+            Ok(_) if options.is_health_check => {}
             Ok(response) => self.count_errors(response.head.status),
             Err(problem) => self.count_problem(problem),
         }
