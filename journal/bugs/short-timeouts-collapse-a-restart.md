@@ -1,6 +1,6 @@
 # Clients with a short timeout collapse a rolling restart at the peak
 
-**Status: open.** Release 0.3 collapses too, but less deeply. No acknowledged byte was lost or wrong.
+**Status: fixed on three nodes, and not yet repeated at the peak.** Clients that also ignore `Retry-After` still collapse a cluster. No acknowledged byte was lost or wrong.
 
 **Found by** a [run of the peak](../peak-of-release-0.4.md) on 48 machines of two cores, whose hosts stole a sixth of the CPU time. Six of the 24 generators were those of 61ca79ea, with `--request-timeout 200ms`.
 They repeat a write or a waiting read on another node after that time.
@@ -14,12 +14,29 @@ They repeat a write or a waiting read on another node after that time.
 
 All violations were `late_delivery`. In the second run, two nodes followed the schedule 12 s late, after the collapse had begun.
 
-**Cause,** as far as known. Once acknowledgements take over 200 ms, these clients send about a million attempts a second, and through nodes that are not the leader. The nodes then have almost no idle time, so
-acknowledgements stay above 200 ms. Why the new version stores less was not examined. Its stops are longer, and one worker of each node serves all clients.
+**Cause.** Shedding kept a queue of 100-400 ms, and held each refusal for at least 200 ms. So these clients saw neither their acknowledgements nor any `Retry-After`. They repeated their whole backlog every 0.4 s,
+while the others backed off as told. Most admitted writes were then copies, and an old copy also needs a search for its receipt.
 
-**Left to try.**
+**Fix.** If over an eighth of a queue's writes are duplicates for half a second, it sheds from 20-80 ms on, until it has been short for 1.5 s. Meanwhile every other response holds its refusals for only 10 ms.
 
-- Refuse a connection's writes at once, before they are decoded or forwarded, while most of its recent ones were abandoned.
-- Repeat the run with `node.replication_threads=2`, to see what the split roles cost in this overload.
+| Option | Verdict |
+|---|---|
+| Refuse the connections that abandon their requests | Not built. These clients cancel no batch, and over HTTP/1.1 each attempt has a new connection |
+| Join a copy with its waiting original | Not built. It needs a table of all pending writes, and misses the copies that come through other nodes |
+| Always a short queue | [Rejected earlier](../flow-control.md): a burst then causes refusals instead of a short delay |
+| Hold no refusal in that state | The prototype. Nothing would limit the clients that ignore `Retry-After` |
 
-**Test.** None. The collapse was not yet reproduced on one machine.
+**Measured** with `scripts/benchmark.sh short-timeouts-batches-85000` and its variants: three one-core nodes, paused for 2 s, and a quarter of the load with a timeout of 200 ms. Four such clusters shared a quiet
+32-core machine, and the builds had no link-time optimization. The offered rates were at or above the capacity, so this is a lasting overload. The figures are thousands of stored appends a second, in three alternating runs.
+
+| Offered | cfbf1cb4 | With the fix |
+|---|---|---|
+| 85 in batches | 12, 13, 25 | 51, 61, 75 |
+| 115 in batches | 2, 2, 20 | 50, 52, 65 |
+| 65 as single requests | 59, 56, 65 | 59, 62, 65 |
+| 85 in batches, where the other three quarters ignore `Retry-After` | **5, 3, 8** | **16, 8, 14** |
+
+The two parts of the fix were not measured apart. In the last row, producers with 64 appends in flight repeat each refusal at once, about 400,000 times a second. Parsing and refusing those takes the workers' time.
+Refusing whole batches before they are parsed is left to try.
+
+**Tests.** `keep_queue_short_while_clients_repeat_waiting_writes` and `shed_nothing_for_duplicates_of_failover_or_without_queue` in `crates/router/tests/router/overload.rs`. Only the benchmark covers the short refusals.
