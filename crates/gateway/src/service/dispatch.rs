@@ -107,6 +107,10 @@ impl Route {
         }
     }
 
+    fn is_catch_up_read(&self) -> bool {
+        matches!(self, Self::Stream(StreamRequest::Read(query)) if query.mode == ReadMode::CatchUp)
+    }
+
     fn is_read(&self) -> bool {
         is_single_read(self) || matches!(self, Self::Stream(StreamRequest::Read(_)))
     }
@@ -279,9 +283,11 @@ impl RequestDispatcher {
             || declared_length.unwrap_or(0).saturating_add(head_charge_bytes as u64)
                 > SMALL_BODY_BYTES as u64;
         let route = request.route.as_ref().ok().filter(|_| request.refusal_delay.is_none());
-        self.service
-            .permits
-            .take_permit(route, PermitRequest { client, subject_id, head_charge_bytes, is_bulk })
+        let permit = PermitRequest { client, subject_id, head_charge_bytes, is_bulk };
+        self.service.permits.take_permit(route, permit).map_err(|problem| match route {
+            Some(route) if route.is_catch_up_read() => self.service.delay_history_retry(problem),
+            _ => problem,
+        })
     }
 
     /// Tells the leaders that `request` waits before its body has arrived.
@@ -378,6 +384,7 @@ impl RequestDispatcher {
                     find_renewed_stream(&route).map(|(name, is_write)| (name.clone(), is_write));
                 let (needs_periodic_reports, has_deadline, is_read) =
                     (needs_periodic_reports(&route), route.has_deadline(), route.is_read());
+                let is_catch_up_read = route.is_catch_up_read();
                 let read_token =
                     request.grant.filter(|_| is_single_read(&route)).map(|grant| grant.validity.clone());
                 return Box::pin(async move {
@@ -399,6 +406,8 @@ impl RequestDispatcher {
                     } else {
                         execution.await
                     };
+                    let result =
+                        if is_catch_up_read { dispatcher.service.meter_history_read(result) } else { result };
                     let result = result.map_err(|problem| problem.set_renewed_stream(renewed_stream));
                     let mut result = result.and_then(|response| authorize_response(read_token, response));
                     if let Ok(response) = &mut result {

@@ -17,6 +17,8 @@ const TARGET_READ_DELAY: Duration = Duration::from_secs(12);
 const MIN_READ_SLOT_INTERVAL: Duration = Duration::from_millis(1);
 /// Clients add up to half as jitter, so the last reader returns within 45 s of the outage's end.
 const MAX_READ_DELAY: Duration = Duration::from_secs(30);
+/// A worker serves at least this many reads of history a second, unless they are large.
+const MIN_HISTORY_SLOT_RATE: u32 = 1_000;
 /// The last writer returns within 10 s of an overload's end.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(6_500);
 /// Refusing this many writes a second costs a worker nothing.
@@ -89,6 +91,9 @@ impl MeteredSlotQueue {
 #[derive(Default)]
 pub(super) struct RetrySchedule {
     reads: SlotQueue,
+    /// For the catch-up reads that an overload refuses, as when the readers of `reads` return.
+    history_reads: MeteredSlotQueue,
+    served_history_count: Cell<u64>,
     writes: MeteredSlotQueue,
     refusal_count: Cell<u64>,
 }
@@ -105,6 +110,20 @@ impl RetrySchedule {
         self.reads.reserve_slot(
             now,
             interval.clamp(MIN_READ_SLOT_INTERVAL, READ_SLOT_INTERVAL),
+            MAX_READ_DELAY,
+        )
+    }
+
+    pub fn record_served_history_read(&self) {
+        self.served_history_count.update(|count| count + 1);
+    }
+
+    /// Returns the seconds that a catch-up reader must wait in an overload. They return as fast as they are served.
+    pub fn reserve_history_slot(&self, now: Instant) -> u16 {
+        self.history_reads.reserve_slot(
+            now,
+            self.served_history_count.get(),
+            MIN_HISTORY_SLOT_RATE,
             MAX_READ_DELAY,
         )
     }

@@ -46,6 +46,17 @@ impl StreamService {
         problem.delay_retry(ErrorCode::Overloaded, reserve_slot)
     }
 
+    /// Spreads the retries of the catch-up reads that an overload refuses. Live readers do not wait behind them.
+    pub(super) fn delay_history_retry(&self, problem: Problem) -> Problem {
+        problem.delay_retry(ErrorCode::Overloaded, || self.retries.reserve_history_slot(Instant::now()))
+    }
+
+    /// Counts a served catch-up read, or delays the retry of a refused one.
+    pub(super) fn meter_history_read<T>(&self, result: Result<T, Problem>) -> Result<T, Problem> {
+        (result.inspect(|_| self.retries.record_served_history_read()))
+            .map_err(|problem| self.delay_history_retry(problem))
+    }
+
     /// Returns the delay of its refusal if `request` is shed. Reads and deletions never are: they add no data,
     /// and their budgets bound them.
     pub(super) fn shed_request(&self, request: &StreamRequest, class: ClientClass) -> Option<Duration> {

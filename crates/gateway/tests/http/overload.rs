@@ -82,3 +82,27 @@ fn spread_the_retries_of_a_lasting_overload_and_forget_it_afterwards() {
         assert_eq!(get_max_retry_seconds(10).await, Some(1));
     });
 }
+
+#[test]
+fn spread_the_retries_of_history_readers_in_a_lasting_overload() {
+    run_test(async |server| {
+        let mut sender = connect(&server).await;
+        server.refusal.set(Some(Unavailability::GroupOverloaded));
+        tokio::time::pause();
+        let mut get_max_retry_seconds = async |target, read_count| {
+            let reads = (0..read_count).map(|_| start_request(&mut sender, target, None));
+            let responses = join_all(reads).await.into_iter().map(Result::unwrap);
+            responses
+                .map(|response| response.headers()["retry-after"].to_str().unwrap().parse::<u32>().unwrap())
+                .max()
+        };
+        let mut delays = Vec::new();
+        for _ in 0..40 {
+            delays.push(get_max_retry_seconds("s", 900).await.unwrap());
+        }
+        assert!(delays[0] == 1 && delays[39] >= 3, "{delays:?}");
+        assert_eq!(get_max_retry_seconds("s?offset=-1&live=long-poll", 1).await, Some(1));
+        tokio::time::sleep(Duration::from_secs(31)).await;
+        assert_eq!(get_max_retry_seconds("s", 10).await, Some(1));
+    });
+}
