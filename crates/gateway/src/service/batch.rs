@@ -160,7 +160,7 @@ impl RequestDispatcher {
                 Err(problem) => self.record_result(index, Err(problem), &mut lines),
             }
         }
-        if !shed_indexes.is_empty() {
+        if !shed_items.is_empty() {
             refusal_delay = self.service.choose_refusal_delay(refusal_delay);
         }
         let mut refusal_timer = std::pin::pin!(tokio::time::sleep(refusal_delay));
