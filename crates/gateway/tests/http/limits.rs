@@ -359,11 +359,8 @@ fn refuse_whole_streams_and_only_for_writes_while_the_process_is_nearly_out_of_m
             }
             _ => Duration::ZERO,
         });
-        let build_item = |name: &str| {
-            format!(
-                "{{\"stream\":\"{name}\",\"content-type\":\"text/plain\",\"content-type\":\"text/plain\",\"length\":1}}\nx"
-            )
-        };
+        let build_item =
+            |name: &str| format!("{{\"stream\":\"{name}\",\"content-type\":\"text/plain\",\"length\":1}}\nx");
         let count_refusals = async || {
             let batch: String = (0..100).map(|index| build_item(&format!("other-{index}"))).collect();
             let results = client.send("POST", "/v1/batch", &[], batch).await.read_body().await;
