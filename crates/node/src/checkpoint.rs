@@ -90,12 +90,16 @@ async fn write_checkpoint(node: &LocalNode, shared: &Arc<Shared>) -> Result<usiz
     wait_for_wal_sync(shared, minimum_next_sequence - 1).await;
     let (writer_shared, group_count) = (shared.clone(), captures.len());
     let has_cpu_pressure = !node.workers.mailboxes.get_cycle_length().is_zero();
+    let disk = node.environment.disk.clone();
     let write = move || {
         let stream_bytes: u64 = captures.iter().map(count_stream_bytes).sum();
         let groups = captures.into_iter().map(convert_capture).collect();
         let checkpoint = Checkpoint { wal_replay_from, minimum_next_sequence, groups, has_cpu_pressure };
         let result = writer_shared.store.write_checkpoint(checkpoint, wall_time);
-        // The store counts these bytes now.
+        // The store and the free space count these bytes now.
+        if let Ok(available_bytes) = disk.get_available_bytes() {
+            writer_shared.disk_space.lock().available_bytes = available_bytes;
+        }
         writer_shared
             .checkpoints
             .pending_stream_bytes

@@ -1,5 +1,7 @@
 //! The free space of the data directory, and the limits that follow from it. See `journal/full-disks.md`.
 
+use tailwater_replica_store::DiskUse;
+use tailwater_replication::DiskLimits;
 use tailwater_storage::RowUsage;
 
 /// All writes are refused below the reserve divided by this.
@@ -38,6 +40,17 @@ impl DiskSpace {
     pub fn is_exhausted(&self) -> bool {
         let margin_bytes = self.rows.live_bytes.min(self.reserved_bytes / EXHAUSTED_RESERVE_DIVISOR);
         self.available_bytes < self.rows.merge_reserve_bytes + margin_bytes
+    }
+
+    /// `untiered_bytes` includes the stream bytes that are not yet saved.
+    pub fn get_entry_limits(&self, untiered_bytes: u64) -> DiskLimits {
+        let usable_bytes = self.available_bytes.saturating_sub(self.rows.merge_reserve_bytes);
+        let get_limit =
+            |disk_use: DiskUse| usable_bytes.saturating_sub(disk_use.get_floor_bytes(self.reserved_bytes));
+        DiskLimits {
+            backlog_bytes: get_limit(DiskUse::Backlog { untiered_bytes }),
+            new_entry_bytes: get_limit(DiskUse::NewEntries),
+        }
     }
 
     /// Returns the size of the rows at which they alone make the disk full.

@@ -61,6 +61,7 @@ pub(crate) async fn run_maintenance(
 async fn maintain_disk(node: &LocalNode, shared: &Shared, is_store_local: bool) -> Result<(), NodeError> {
     let max_wal_bytes = MAX_WAL_BYTES.min(node.config.memory_budget_bytes / 2);
     let reserved_bytes = node.config.get_budgets().reserved_disk_bytes;
+    let mut was_full = false;
     loop {
         let (queue, disk) = (shared.wal.queue.clone(), node.environment.disk.clone());
         // Commits are slower without prepared files, so this must not queue behind uploads.
@@ -82,7 +83,9 @@ async fn maintain_disk(node: &LocalNode, shared: &Shared, is_store_local: bool) 
                 .tiering
                 .set_available_disk_bytes(available_bytes, MAX_ERASURE_MARGIN_BYTES.min(reserved_bytes / 4));
         }
-        if std::mem::replace(&mut *shared.disk_space.lock(), space).is_full() != is_full {
+        *shared.disk_space.lock() = space;
+        shared.store.set_unsaved_bytes(shared.get_pending_stream_bytes());
+        if std::mem::replace(&mut was_full, is_full) != is_full {
             tracing::warn!(
                 is_full,
                 available_bytes,

@@ -38,6 +38,7 @@ use crate::peer_sender::PeerSender;
 use crate::relay::RelayingSender;
 use crate::shared::Shared;
 use crate::wal::{SyncDemand, WalProgress, WorkerWal};
+use crate::worker_request::WorkerRequest;
 use crate::{Event, MessageDispatcher};
 
 const _: () = assert!(TICK_INTERVAL.as_nanos() <= tailwater_router::TICK_INTERVAL.as_nanos());
@@ -411,7 +412,13 @@ impl Worker {
             }
             Event::Send(destination, message) => outbox.send(destination, message),
             Event::JobResult(result) => result.complete_job(&mut self.context, &self.shared.store),
-            Event::Request(request) => request.execute_request(&mut self.context),
+            Event::Request(request) => {
+                // The checkpoint's bytes move from the shard's count to the disk's.
+                if matches!(*request, WorkerRequest::FinishCheckpoint(_)) {
+                    self.update_condition();
+                }
+                request.execute_request(&mut self.context);
+            }
         }
     }
 

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tailwater_types::{ClusterSetting, SettingOverrides};
 
+use crate::DiskUse;
+
 /// Settings of a [`crate::ReplicaStore`]. All may change between restarts.
 #[derive(Debug, Clone)]
 pub struct StoreConfig {
@@ -13,7 +15,8 @@ pub struct StoreConfig {
     pub hot_budget_bytes: u64,
     /// They take precedence over the two values above.
     pub overrides: SettingOverrides,
-    /// Below this much free disk space, uploaded fragments are trimmed early. Below half of it, snapshots are refused.
+    /// Below this much free disk space, uploaded fragments are trimmed early. Half of it is the reserve that
+    /// [`crate::DiskUse`] divides.
     pub min_available_bytes: u64,
     /// The zstd level of fragments. See journal/checkpoints.md.
     pub compression_level: i32,
@@ -39,6 +42,10 @@ pub struct StoreConfig {
 }
 
 impl StoreConfig {
+    pub(crate) fn get_floor_bytes(&self, disk_use: DiskUse) -> u64 {
+        disk_use.get_floor_bytes(self.min_available_bytes / 2)
+    }
+
     pub(crate) fn get_hot_retention(&self) -> Duration {
         self.overrides.get_duration(ClusterSetting::HotRetention, self.hot_retention)
     }

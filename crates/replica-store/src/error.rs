@@ -33,6 +33,8 @@ pub enum StoreError {
     DiskFull {
         /// Free disk space.
         available_bytes: u64,
+        /// Whether the snapshot had taken space before it was refused.
+        has_staged_pages: bool,
     },
     /// An earlier write failed. Reads still see the last checkpoint; writes require a restart.
     #[error("the replica store refuses writes after an earlier error: {0}")]

@@ -112,7 +112,7 @@ fn take_file(
     files.remove(index).map(|(_, file)| file)
 }
 
-/// The hot file that receives appends. A file is never appended to after a restart.
+/// A hot file that receives appends. A file is never appended to after a restart.
 pub(crate) struct ActiveFile {
     pub file_id: FileId,
     /// The fragments appended since [`Self::sync`].
@@ -158,6 +158,11 @@ impl ActiveFile {
             self.write_buffer(MAX_UNSYNCED_BYTES)?;
         }
         Ok(offset)
+    }
+
+    /// Writes the buffer's whole pages, so that the disk's free space reflects them.
+    pub(crate) fn flush_buffer(&mut self) -> io::Result<()> {
+        self.write_buffer(MAX_UNSYNCED_BYTES)
     }
 
     /// Pads the file to a page boundary and makes it durable.

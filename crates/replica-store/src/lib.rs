@@ -17,6 +17,7 @@ mod checkpoint;
 mod config;
 mod confirmation;
 mod corruption;
+mod disk_reserve;
 mod error;
 mod fragment;
 mod hot_files;
@@ -39,6 +40,7 @@ mod writer;
 pub use checkpoint::{Checkpoint, GroupAction, GroupCheckpoint, Recovered, SavedGroup};
 pub use config::StoreConfig;
 pub use corruption::ScrubCursor;
+pub use disk_reserve::DiskUse;
 pub use error::StoreError;
 pub use salvage::salvage_rows;
 pub use snapshot::{

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use tailwater_types::{Bytes, GroupId, UnixMillis, codec};
 
-use crate::StoreError;
 use crate::confirmation::Confirmations;
 use crate::layout::{
     FileId, FileRecord, FragmentId, FragmentRecord, GroupRecord, Table, TrimEntry, TrimTarget,
     build_detached_key, build_trim_key, get_file_contents_range, get_fragment_range, get_successor,
 };
 use crate::store::measure_usable_bytes;
-use crate::writer::{Writer, subtract_bytes};
+use crate::writer::{FileOwner, Writer, subtract_bytes};
+use crate::{DiskUse, StoreError};
 
 /// Copying this many bytes counts as visiting one row.
 const COPIED_BYTES_PER_ROW: usize = 512;
@@ -130,7 +130,11 @@ impl Writer {
 
     /// A copy frees its file only once it is complete, and must leave space for checkpoints until then.
     fn get_max_copied_bytes(&self) -> Result<u64, StoreError> {
-        Ok(self.hot_files.disk.get_available_bytes()?.saturating_sub(self.config.min_available_bytes / 16))
+        Ok(self
+            .hot_files
+            .disk
+            .get_available_bytes()?
+            .saturating_sub(self.config.get_floor_bytes(DiskUse::Reclamation)))
     }
 
     fn get_first_trim_entry(&self) -> Result<Option<TrimEntry>, StoreError> {
@@ -354,7 +358,7 @@ impl Writer {
             return Ok(0);
         };
         self.release_fragment(&fragment)?;
-        self.write_fragment(fragment_id, fragment.summary, &data)?;
+        self.write_fragment(FileOwner::Shared, fragment_id, fragment.summary, &data)?;
         Ok(data.len())
     }
 }

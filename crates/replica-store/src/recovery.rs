@@ -36,7 +36,7 @@ pub(crate) fn recover_writer(
         groups: BTreeMap::new(),
         files: BTreeMap::new(),
         changed_files: BTreeSet::new(),
-        active_file: None,
+        active_files: BTreeMap::new(),
         load: Default::default(),
         retired_files: Vec::new(),
         detached_keyspaces: Vec::new(),

@@ -3,12 +3,14 @@
 //! Fragments join the writer's open transaction, so that the next checkpoint's sync covers them. The keyspace's
 //! [`Table::Detached`](crate::layout::Table) row is committed no later than any of its data, and is deleted by the
 //! checkpoint that installs it. The rows of a full snapshot go into tables of their own, which that checkpoint
-//! commits. If they fit in one page, they are not worth a file, and join the transaction too.
+//! commits. If they fit in one page, they are not worth a file, and join the transaction too. On a low disk,
+//! the fragments of a larger snapshot also get files of their own.
 //!
 //! The rows of a delta stay in memory until that checkpoint, which applies them atomically. If nothing was
 //! uploaded since its base, a delta omits the base's sealed segments, and its fragments join the base's keyspace.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,12 +20,13 @@ use tailwater_types::{Bytes, GroupId, LogIndex, SegmentId};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::confirmation::SnapshotSegments;
-use crate::fragment::EncodedFragment;
+use crate::disk_reserve::DiskReservation;
 use crate::layout::{KeyspaceId, MachineRecord, build_detached_key};
 use crate::missing_objects::MissingObjects;
 use crate::snapshot::Page;
 use crate::staged_rows::{StagedRows, decode_rows};
-use crate::{FetchError, ReplicaStore, StoreError};
+use crate::writer::FileOwner;
+use crate::{DiskUse, FetchError, ReplicaStore, StoreError};
 
 /// The data of dropped snapshots, which the next checkpoint frees. The thread that drops one must not block.
 #[derive(Debug, Default)]
@@ -99,6 +102,10 @@ pub struct StagedSnapshot {
     pub(crate) rows: Option<StagedRows>,
     /// Whether the group has no quorum without this replica.
     pub(crate) may_use_reserve: bool,
+    /// The size of the fragments and of a delta's rows. Those of a full snapshot replace rows of about their size.
+    added_bytes: DiskReservation,
+    /// Space for the rows that the installing checkpoint writes.
+    row_reservation: DiskReservation,
     abandoned_snapshots: Arc<Mutex<AbandonedSnapshots>>,
 }
 
@@ -146,6 +153,8 @@ impl ReplicaStore {
             delta,
             rows: None,
             may_use_reserve: false,
+            added_bytes: DiskReservation::new(self.staged_bytes.clone()),
+            row_reservation: DiskReservation::new(self.unwritten_staged_bytes.clone()),
             abandoned_snapshots,
         }
     }
@@ -169,17 +178,18 @@ impl ReplicaStore {
         if snapshot.header.is_none() {
             return Ok(());
         }
-        self.check_staging_space(snapshot)?;
+        let has_table = snapshot.rows.is_some() || (!page.is_last() && !page.encoded_rows.is_empty());
+        let (_page_reservation, is_disk_low) = self.reserve_staging_space(snapshot, &page, has_table)?;
         if snapshot.machine.is_none() {
             snapshot.missing_objects = MissingObjects::load(self, snapshot.group, snapshot.delta.is_some())?;
         }
         if snapshot.missing_objects.needs_rows() {
             snapshot.missing_objects.find_in_rows(&decode_rows(&page.encoded_rows)?)?;
         }
-        let has_table = snapshot.rows.is_some() || (!page.is_last() && !page.encoded_rows.is_empty());
         let rows = if has_table { Vec::new() } else { decode_rows(&page.encoded_rows)? };
-        if snapshot.machine.is_none() || !page.fragments.is_empty() || !rows.is_empty() {
-            self.extend_transaction(snapshot, &page.fragments, rows)?;
+        let is_only_page = snapshot.machine.is_none() && page.is_last();
+        if snapshot.machine.is_none() || !page.fragments.is_empty() || !rows.is_empty() || page.is_last() {
+            self.extend_transaction(snapshot, &page, rows, is_disk_low && !is_only_page)?;
         }
         if let Some(delta) = &mut snapshot.delta {
             delta.rows.append(&mut page.changed_rows);
@@ -192,29 +202,54 @@ impl ReplicaStore {
         Ok(())
     }
 
-    fn check_staging_space(&self, snapshot: &StagedSnapshot) -> Result<(), StoreError> {
+    /// Returns a reservation for what staging `page` writes, and whether the disk is low.
+    fn reserve_staging_space(
+        &self,
+        snapshot: &mut StagedSnapshot,
+        page: &Page,
+        has_table: bool,
+    ) -> Result<(DiskReservation, bool), StoreError> {
+        let fragment_bytes: u64 = page.fragments.iter().map(|(_, fragment)| fragment.data.len() as u64).sum();
+        let (delta_bytes, encoded_bytes) = (page.get_row_bytes() as u64, page.encoded_rows.len() as u64);
+        let table_bytes = if has_table { encoded_bytes } else { 0 };
+        let staged_bytes = snapshot.added_bytes.add_bytes(fragment_bytes + delta_bytes);
+        snapshot.row_reservation.add_bytes(delta_bytes + encoded_bytes - table_bytes);
+        let mut reservation = DiskReservation::new(self.unwritten_staged_bytes.clone());
+        let unwritten_bytes =
+            reservation.add_bytes(fragment_bytes + table_bytes) + self.unsaved_bytes.load(Ordering::Relaxed);
         let available_bytes = self.measure_usable_bytes()?;
-        // A snapshot in which more segments are uploaded frees their fragments, so it may use the reserve.
-        let frees_fragments = (self.open_view(snapshot.group).get_header())
-            .is_some_and(|current| current.first_uncommitted_segment < snapshot.segments.first_segment);
-        // One that is only needed for a quorum leaves space for those, and for the copies that reclaim discarded ones.
-        let sixteenth_count = match (frees_fragments, snapshot.may_use_reserve) {
-            (true, _) => 2,
-            (false, true) => 3,
-            (false, false) => 8,
-        };
-        if available_bytes < self.config.min_available_bytes / 16 * sixteenth_count {
-            return Err(StoreError::DiskFull { available_bytes });
+        if available_bytes
+            < unwritten_bytes + self.config.get_floor_bytes(self.classify_snapshot(snapshot, staged_bytes))
+        {
+            return Err(StoreError::DiskFull {
+                available_bytes,
+                has_staged_pages: snapshot.machine.is_some(),
+            });
         }
-        Ok(())
+        Ok((reservation, available_bytes < self.config.min_available_bytes))
     }
 
-    /// Allocates the keyspaces of `snapshot` unless it has them, and adds `fragments` and `rows` to them.
+    /// `staged_bytes` is the sum of `added_bytes` over all snapshots.
+    fn classify_snapshot(&self, snapshot: &StagedSnapshot, staged_bytes: u64) -> DiskUse {
+        let view = self.open_view(snapshot.group);
+        // A snapshot in which more segments are uploaded frees all untiered fragments of the replica.
+        let freed_bytes = (view.get_machine())
+            .filter(|machine| machine.header.first_uncommitted_segment < snapshot.segments.first_segment)
+            .map(|machine| machine.untiered_bytes);
+        match freed_bytes {
+            Some(freed_bytes) if snapshot.added_bytes.get_byte_count() <= freed_bytes => DiskUse::Reclamation,
+            None if !snapshot.may_use_reserve => DiskUse::Optional,
+            _ => DiskUse::Backlog { untiered_bytes: self.get_stats().untiered_bytes + staged_bytes },
+        }
+    }
+
+    /// Allocates the keyspaces of `snapshot` unless it has them, and adds the fragments of `page` and `rows` to them.
     fn extend_transaction(
         &self,
         snapshot: &mut StagedSnapshot,
-        fragments: &[(SegmentId, EncodedFragment)],
+        page: &Page,
         rows: Vec<RowChange>,
+        needs_own_file: bool,
     ) -> Result<(), StoreError> {
         let Some(header) = &snapshot.header else { return Ok(()) };
         self.with_writer(|writer| {
@@ -230,13 +265,26 @@ impl ReplicaStore {
                 }
                 Box::new(machine)
             });
-            for (segment_id, fragment) in fragments {
-                writer.add_fragment(machine.keyspace, *segment_id, fragment.get_summary(), &fragment.data)?;
+            let own_file = FileOwner::Snapshot(machine.keyspace);
+            let owner = if needs_own_file { own_file } else { FileOwner::Shared };
+            for (segment_id, fragment) in &page.fragments {
+                writer.add_fragment(
+                    owner,
+                    machine.keyspace,
+                    *segment_id,
+                    fragment.get_summary(),
+                    &fragment.data,
+                )?;
                 if *segment_id >= header.first_uncommitted_segment {
                     machine.untiered_bytes += fragment.data.len() as u64;
                 }
             }
-            writer.new_fragment_count += fragments.len();
+            if page.is_last() {
+                writer.close_active_file(own_file)?;
+            } else if let Some(file) = writer.active_files.get_mut(&own_file) {
+                file.flush_buffer()?;
+            }
+            writer.new_fragment_count += page.fragments.len();
             writer.transaction.change_replicated_rows(machine.row_keyspace, rows);
             if writer.transaction.byte_count >= self.config.staging_buffer_bytes {
                 match writer.last_checkpoint_time {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use tailwater_storage::{Disk, RowSnapshot, RowStore};
@@ -83,6 +84,11 @@ pub struct ReplicaStore {
     pub(crate) hot_files: Arc<HotFiles>,
     pub(crate) confirmations: Confirmations,
     pub(crate) abandoned_snapshots: Arc<Mutex<AbandonedSnapshots>>,
+    /// See [`Self::set_unsaved_bytes`].
+    pub(crate) unsaved_bytes: AtomicU64,
+    /// What the staged snapshots add to the store, and what they have yet to write.
+    pub(crate) staged_bytes: Arc<AtomicU64>,
+    pub(crate) unwritten_staged_bytes: Arc<AtomicU64>,
 }
 
 impl ReplicaStore {
@@ -114,6 +120,9 @@ impl ReplicaStore {
             hot_files: writer.hot_files.clone(),
             confirmations: writer.confirmations.clone(),
             abandoned_snapshots: Arc::default(),
+            unsaved_bytes: AtomicU64::new(0),
+            staged_bytes: Arc::default(),
+            unwritten_staged_bytes: Arc::default(),
             writer: Mutex::new(Ok(writer)),
         };
         Ok((Arc::new(store), recovered))
@@ -208,6 +217,11 @@ impl ReplicaStore {
     /// Returns the free disk space beyond the row store's reserve for merges.
     pub fn measure_usable_bytes(&self) -> std::io::Result<u64> {
         measure_usable_bytes(&*self.hot_files.disk, &*self.row_store)
+    }
+
+    /// Sets the size of the next checkpoint, for which snapshots leave space. Does not block.
+    pub fn set_unsaved_bytes(&self, byte_count: u64) {
+        self.unsaved_bytes.store(byte_count, Ordering::Relaxed);
     }
 
     /// Returns whether writes fail with [`StoreError::Failed`]. Does not wait for a running write.

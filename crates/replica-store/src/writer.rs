@@ -1,5 +1,6 @@
 //! The single writer: applies checkpoints and commits them.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -30,6 +31,14 @@ pub(crate) struct FileState {
     pub pin: FilePin,
 }
 
+/// Selects the active file that receives a fragment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum FileOwner {
+    Shared,
+    /// The staged snapshot with this keyspace. Discarding it frees its files without a copy.
+    Snapshot(KeyspaceId),
+}
+
 /// A keyspace whose rows are all committed and belong to no group.
 pub(crate) struct Garbage {
     pub keyspace: KeyspaceId,
@@ -55,7 +64,7 @@ pub(crate) struct Writer {
     pub groups: BTreeMap<GroupId, Arc<GroupRecord>>,
     pub files: BTreeMap<FileId, FileState>,
     pub changed_files: BTreeSet<FileId>,
-    pub active_file: Option<ActiveFile>,
+    pub active_files: BTreeMap<FileOwner, ActiveFile>,
     /// Files without a row, which views may still pin.
     pub retired_files: Vec<FilePin>,
     /// Keyspaces that become [`Self::garbage`] with the next commit.
@@ -143,7 +152,13 @@ impl Writer {
             );
             for encoded in encode_fragment(group, fragment, self.load.get_compression_level(&self.config)) {
                 machine.untiered_bytes += encoded.data.len() as u64;
-                self.add_fragment(keyspace, segment_id, encoded.get_summary(), &encoded.data)?;
+                self.add_fragment(
+                    FileOwner::Shared,
+                    keyspace,
+                    segment_id,
+                    encoded.get_summary(),
+                    &encoded.data,
+                )?;
             }
         }
         let uploaded = machine.header.first_uncommitted_segment..changes.header.first_uncommitted_segment;
@@ -302,6 +317,7 @@ impl Writer {
     /// Adds a fragment after all earlier ones of its segment.
     pub(crate) fn add_fragment(
         &mut self,
+        owner: FileOwner,
         keyspace: KeyspaceId,
         segment_id: SegmentId,
         summary: FragmentSummary,
@@ -309,28 +325,25 @@ impl Writer {
     ) -> Result<(), StoreError> {
         let sequence = self.metadata.next_fragment_sequence;
         self.metadata.next_fragment_sequence += 1;
-        self.write_fragment(FragmentId { keyspace, segment_id, sequence }, summary, data)
+        self.write_fragment(owner, FragmentId { keyspace, segment_id, sequence }, summary, data)
     }
 
-    /// Appends `data` to the active file and points the row of `fragment_id` at it.
+    /// Appends `data` to the active file of `owner` and points the row of `fragment_id` at it.
     pub(crate) fn write_fragment(
         &mut self,
+        owner: FileOwner,
         fragment_id: FragmentId,
         summary: FragmentSummary,
         data: &[u8],
     ) -> Result<(), StoreError> {
-        let active_file = match &mut self.active_file {
-            Some(active_file) => active_file,
-            None => {
+        let active_file = match self.active_files.entry(owner) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
                 let file_id = self.metadata.next_file_id;
                 self.metadata.next_file_id += 1;
                 self.files
                     .insert(file_id, FileState { record: FileRecord::default(), pin: Arc::new(file_id) });
-                self.active_file.insert(ActiveFile::create(
-                    &*self.hot_files.disk,
-                    file_id,
-                    self.load.is_heavy,
-                )?)
+                entry.insert(ActiveFile::create(&*self.hot_files.disk, file_id, self.load.is_heavy)?)
             }
         };
         let offset = active_file.append_fragment(fragment_id, data)?;
@@ -340,7 +353,7 @@ impl Writer {
         record.fragment_bytes += data.len() as u64;
         record.live_bytes += data.len() as u64;
         if byte_count >= self.config.hot_file_bytes {
-            self.close_file(file_id)?;
+            self.close_active_file(owner)?;
         }
         Ok(())
     }
@@ -352,17 +365,22 @@ impl Writer {
         file.ok_or_else(|| StoreError::Corrupt(format!("a fragment refers to unknown hot file {file_id}")))
     }
 
-    /// Ends the appends to `file_id` if it is the active file.
+    /// Ends the appends to `file_id` if it is an active file.
     pub(crate) fn close_file(&mut self, file_id: FileId) -> Result<(), StoreError> {
-        if self.active_file.as_ref().is_some_and(|file| file.file_id == file_id) {
-            self.sync_active_file()?;
-            self.active_file = None;
-        }
+        let owner =
+            self.active_files.iter().find(|(_, file)| file.file_id == file_id).map(|(owner, _)| *owner);
+        owner.map_or(Ok(()), |owner| self.close_active_file(owner))
+    }
+
+    pub(crate) fn close_active_file(&mut self, owner: FileOwner) -> Result<(), StoreError> {
+        self.sync_active_file(owner)?;
+        self.active_files.remove(&owner);
         Ok(())
     }
 
-    fn sync_active_file(&mut self) -> Result<(), StoreError> {
-        let Some(file) = self.active_file.as_mut().filter(|file| !file.new_fragments.is_empty()) else {
+    fn sync_active_file(&mut self, owner: FileOwner) -> Result<(), StoreError> {
+        let Some(file) = self.active_files.get_mut(&owner).filter(|file| !file.new_fragments.is_empty())
+        else {
             return Ok(());
         };
         file.sync()?;
@@ -375,7 +393,9 @@ impl Writer {
 
     /// Syncs the fragments, then commits the rows.
     pub(crate) fn commit_changes(&mut self) -> Result<(), StoreError> {
-        self.sync_active_file()?;
+        for owner in self.active_files.keys().copied().collect::<Vec<_>>() {
+            self.sync_active_file(owner)?;
+        }
         for file_id in std::mem::take(&mut self.changed_files) {
             let record = &self.files[&file_id].record;
             if record.live_bytes > 0 {

@@ -109,6 +109,21 @@ impl Default for LoadLimits {
     }
 }
 
+/// The free disk space that the followers of all shards may fill with entries that add data.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct DiskLimits {
+    /// For entries that the leader has committed.
+    pub backlog_bytes: u64,
+    /// For the others. At least `backlog_bytes`.
+    pub new_entry_bytes: u64,
+}
+
+impl Default for DiskLimits {
+    fn default() -> Self {
+        Self { backlog_bytes: u64::MAX, new_entry_bytes: u64::MAX }
+    }
+}
+
 /// The state of the node around a shard.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct NodeCondition {
@@ -118,6 +133,8 @@ pub struct NodeCondition {
     pub is_disk_full: bool,
     /// The disk has no space for deletions and closures either. Implies `is_disk_full`.
     pub is_disk_exhausted: bool,
+    /// Must be measured again between the write of a checkpoint and the next entries.
+    pub disk_limits: DiskLimits,
     /// The node hands its leaderships to fitter nodes.
     pub fitness: Fitness,
     /// How much optional work the node takes on.

@@ -48,7 +48,7 @@ pub struct UncommittedPage {
     pub last_log_term: Term,
 }
 
-fn decode_stream_command(entry: &Entry) -> Option<StreamCommand> {
+pub(crate) fn decode_stream_command(entry: &Entry) -> Option<StreamCommand> {
     let Payload::Command(record, _) = &entry.payload else { return None };
     LogRecord::decode(record).ok()?.get_stream_command().cloned()
 }

@@ -131,12 +131,15 @@ impl Group {
             RaftBody::Unreadable { index } => {
                 return self.handle_peer_corruption(from, *index, true, context);
             }
-            RaftBody::Append { entries, commit_index, .. } if is_current => {
+            RaftBody::Append { previous, entries, commit_index, .. } if is_current => {
                 self.cancel_stalled_fetch(from, context);
-                if self.lacks_space_for_entries(context) {
-                    entries.clear();
+                let storable_count =
+                    context.count_storable_entries(entries, commit_index.0.saturating_sub(previous.index.0));
+                let is_optional = context.condition.is_disk_full && self.has_quorum_of_others(context);
+                if is_optional || (context.condition.is_disk_full && storable_count < entries.len()) {
                     self.skip_ahead(from, *commit_index, context);
                 }
+                entries.truncate(if is_optional { 0 } else { storable_count });
                 if !entries.is_empty() && self.refuse_entries_for_repair(*commit_index, context) {
                     entries.clear();
                 }

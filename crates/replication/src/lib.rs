@@ -66,7 +66,7 @@ mod writes;
 
 pub use archive_lookups::LookupTicket;
 pub use checkpoint::{CheckpointAction, FetchedSnapshot, GroupCapture};
-pub use config::{LoadLimits, NodeCondition, STATE_CHECK_INTERVAL, ShardConfig, TICK_INTERVAL};
+pub use config::{DiskLimits, LoadLimits, NodeCondition, STATE_CHECK_INTERVAL, ShardConfig, TICK_INTERVAL};
 pub use directory::DependentCounts;
 pub use forced::{ForcedEpoch, OperationCounts, ReplicaReport, UncommittedPage};
 pub use health::{ShardHealth, ZoneMap};

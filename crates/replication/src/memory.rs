@@ -3,9 +3,10 @@
 use tailwater_raft::get_entry_bytes;
 use tailwater_types::Entry;
 
-use crate::Shard;
+use crate::forced::decode_stream_command;
 use crate::group::Context;
 use crate::shard::FlushState;
+use crate::{DiskLimits, Shard};
 
 /// Writes wait while this much waits for a WAL sync.
 const MAX_UNSYNCED_BYTES: usize = 24 << 20;
@@ -15,6 +16,8 @@ const MAX_PENDING_ROW_LOAD_COUNT: usize = 8192;
 /// their row keys, each checkpoint's Raft states, and the row store's merges of those states all copy them.
 const UNAPPLIED_BUDGET_DIVISOR: usize = 8;
 const MIN_UNAPPLIED_BUDGET_BYTES: usize = 1 << 20;
+/// An entry can be in the WAL, in a checkpoint's Raft state and in a hot file at once.
+const ENTRY_DISK_COPY_COUNT: u64 = 3;
 const BULK_PROPOSAL_BUDGET_DIVISOR: usize = 4;
 const MIN_BULK_PROPOSAL_LIMIT_BYTES: usize = 4 << 20;
 
@@ -95,6 +98,29 @@ impl Context {
             }
             flush.charge_entry(byte_count);
             self.memory.received_entry_bytes += byte_count;
+        }
+        entries.len()
+    }
+
+    /// Returns how many leading `entries` the disk can save. The leader has committed the first `committed_count`.
+    /// Entries that add no data always fit, because only they can free space.
+    pub(crate) fn count_storable_entries(&mut self, entries: &[Entry], committed_count: u64) -> usize {
+        let DiskLimits { backlog_bytes, new_entry_bytes } = self.condition.disk_limits;
+        let unsaved_bytes = self.machines.get_unsaved_bytes();
+        // Every shard may do the same. But only further entries can commit the unapplied ones, so those count once.
+        let mut byte_count = (unsaved_bytes + self.memory.received_entry_bytes) * self.config.shard_count
+            + self.memory.unapplied_bytes;
+        for (index, entry) in entries.iter().enumerate() {
+            byte_count += get_entry_bytes(entry);
+            let limit_bytes = if (index as u64) < committed_count { backlog_bytes } else { new_entry_bytes };
+            if ENTRY_DISK_COPY_COUNT * byte_count as u64 > limit_bytes
+                && decode_stream_command(entry).is_some_and(|command| command.operation.adds_data())
+            {
+                if unsaved_bytes > 0 {
+                    self.request_checkpoint();
+                }
+                return index;
+            }
         }
         entries.len()
     }

@@ -275,12 +275,12 @@ impl Group {
             || now < *pause.first_refusal_at.get_or_insert(now) + MAX_COMMIT_WAIT
     }
 
-    /// Returns whether this follower's disk is full and the other voters can commit without it.
+    /// Returns whether the other voters can commit without this follower.
     ///
-    /// Otherwise the follower must take the entries that drain the group, or that verify another voter.
-    pub(crate) fn lacks_space_for_entries(&self, context: &Context) -> bool {
+    /// Otherwise it uses its disk's reserve, for the entries that drain the group or that verify another voter.
+    pub(crate) fn has_quorum_of_others(&self, context: &Context) -> bool {
         let has_capacity = |node| context.health.can_acknowledge(node, self.id);
-        context.condition.is_disk_full && has_quorum(self.replica.get_log().get_membership(), has_capacity)
+        has_quorum(self.replica.get_log().get_membership(), has_capacity)
     }
 
     /// Fetches a snapshot in place of dropped entries, which would have let the follower trim its fragments.

@@ -228,6 +228,9 @@ impl ConditionSource for HealthMonitor {
             is_full: is_over_budget || disk_space.is_full(),
             is_disk_full: disk_space.is_full(),
             is_disk_exhausted: disk_space.is_exhausted(),
+            disk_limits: disk_space.get_entry_limits(
+                self.shared.store.get_stats().untiered_bytes + self.shared.get_pending_stream_bytes(),
+            ),
             is_cluster_superseded: permit == ServingPermit::Denied,
             awaits_permit: permit == ServingPermit::Pending,
             retention_ms: self.node.config.lifecycle.get_retention_ms(),

@@ -274,9 +274,17 @@ fn verify_rebooted_node_beside_full_follower_that_needs_a_snapshot() {
 }
 
 #[test]
-fn accept_appends_in_other_groups_while_full_follower_blocks_one() {
+fn verify_rebooted_node_beside_follower_with_an_eighth_of_its_reserve() {
     run_test(async |mut launcher| {
         let processes = reboot_beside_full_follower(&mut launcher, 8).await;
+        processes[0].wait_for_router().await.submit_write(build_name(0), build_append("x")).await.unwrap();
+    });
+}
+
+#[test]
+fn accept_appends_in_other_groups_while_full_follower_blocks_one() {
+    run_test(async |mut launcher| {
+        let processes = reboot_beside_full_follower(&mut launcher, 32).await;
         let router = processes[0].wait_for_router().await;
         for name in (0..STREAM_COUNT).map(build_name) {
             if name.get_group(8) != build_name(0).get_group(8) {

@@ -1,14 +1,18 @@
-//! Disks that rows have filled.
+//! Disks that rows or untiered bytes have filled.
 
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
+use tailwater_node::Budgets;
 use tailwater_router::{RouteError, UnavailableCause};
-use tailwater_storage::RowStore;
+use tailwater_storage::{Disk, RowStore};
 use tailwater_types::{Operation, Outcome};
 use tokio::time::sleep;
 
-use crate::cluster::{Machine, Process, run_test, wait_until};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
+use crate::store_binding::connect_faulty_store;
 use crate::{build_name, check_streams, create_streams};
 
 /// Their rows are much larger than a WAL file, whose creation lowers the free space for a moment.
@@ -99,4 +103,52 @@ fn refuse_deletions_before_they_exhaust_the_disk() {
             assert_eq!(is_write_refused(&processes[0], 0, Operation::Delete).await, expects_refusal);
         }
     });
+}
+
+const SMALL_RESERVE_BYTES: u64 = 8 << 20;
+
+/// Node 3 misses twice its reserve during an outage of the store, and a quorum then needs it. Its disk keeps its size.
+async fn recover_full_follower(mut launcher: Launcher, log_bytes: usize) {
+    let budgets = launcher.start_node(1, &Machine::default()).unwrap().node.get_config().get_budgets();
+    launcher.tuning.budgets =
+        Some(Budgets { reserved_disk_bytes: SMALL_RESERVE_BYTES, log_bytes, ..budgets });
+    let store = connect_faulty_store(&mut launcher);
+    let (machines, mut processes) = launcher.create_cluster().await;
+    create_streams(&processes[0], 0..16).await;
+    sleep(Duration::from_secs(10)).await;
+    let disk = &machines[2].disk;
+    disk.set_capacity(disk.get_used_bytes() + SMALL_RESERVE_BYTES * 5 / 4);
+    store.state.lock().is_down = true;
+    let (router, mut generator) = (processes[0].wait_for_router().await, StdRng::seed_from_u64(1));
+    for index in 0..160 {
+        let mut data = vec![0; SMALL_RESERVE_BYTES as usize / 64];
+        generator.fill_bytes(&mut data);
+        router.submit_write(build_name(index % 16), build_append(data)).await.unwrap();
+        sleep(Duration::from_millis(20)).await;
+    }
+    assert!(processes[2].node.get_stats().await.is_disk_full);
+
+    processes.remove(1);
+    for _ in 0..1500 {
+        let available_bytes = disk.get_available_bytes().unwrap();
+        assert!(available_bytes > SMALL_RESERVE_BYTES / 16, "available_bytes is {available_bytes}");
+        assert!(!processes[1].task.is_finished(), "node 3 has run out of space");
+        sleep(Duration::from_millis(10)).await;
+    }
+    processes.insert(1, launcher.start_node(2, &machines[1]).unwrap());
+    store.state.lock().is_down = false;
+    wait_until(async || processes[2].node.get_stats().await.store.live_bytes == 0).await;
+    wait_until(async || !processes[2].node.get_stats().await.is_disk_full).await;
+    processes.remove(1);
+    create_streams(&processes[0], 16..64).await;
+}
+
+#[test]
+fn recover_full_follower_whose_missed_entries_do_not_fit() {
+    run_test(async |launcher| recover_full_follower(launcher, 64 << 20).await);
+}
+
+#[test]
+fn recover_full_follower_whose_snapshots_do_not_fit() {
+    run_test(async |launcher| recover_full_follower(launcher, 1 << 20).await);
 }

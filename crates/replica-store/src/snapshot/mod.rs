@@ -95,9 +95,12 @@ pub enum FetchError {
     /// The source did not answer, or the link to it was reset.
     #[error("the snapshot source did not answer")]
     Unreachable,
-    /// The source is sending its maximum number of snapshots, or other deltas fill the local budget.
+    /// The source is sending its maximum number of snapshots.
     #[error("too many snapshots are in transit")]
     SessionLimitReached,
+    /// Other deltas fill [`SnapshotConfig::delta_budget_bytes`].
+    #[error("other deltas fill delta_budget_bytes")]
+    DeltaBudgetExhausted,
     /// The delta exceeds [`SnapshotConfig::delta_budget_bytes`].
     #[error("the changed rows exceed delta_budget_bytes")]
     DeltaTooLarge,

@@ -175,7 +175,7 @@ impl Page {
     }
 
     /// Returns the memory of the changed rows.
-    pub(super) fn get_row_bytes(&self) -> usize {
+    pub(crate) fn get_row_bytes(&self) -> usize {
         let sizes =
             self.changed_rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
         sizes.sum::<usize>() + self.changed_rows.len() * ROW_OVERHEAD_BYTES

@@ -43,6 +43,8 @@ pub(super) struct Context {
     space_retries: SpaceRetries,
     /// One permit for each free byte of `delta_budget_bytes`.
     delta_permits: Arc<Semaphore>,
+    /// Held while a delta that has exhausted those permits is repeated, because concurrent repetitions would do so again.
+    delta_turn: tokio::sync::Mutex<()>,
     stats: Mutex<SnapshotStats>,
     /// The page index that each transfer waits for.
     waiters: Mutex<BTreeMap<(NodeId, TransferId), Waiter>>,
@@ -77,7 +79,7 @@ impl Context {
             .filter(|_| delta.reservation.num_permits() + byte_count <= self.config.delta_budget_bytes);
         let permits =
             self.delta_permits.clone().try_acquire_many_owned(permit_count.ok_or(FetchError::DeltaTooLarge)?);
-        delta.reservation.merge(permits.map_err(|_| FetchError::SessionLimitReached)?);
+        delta.reservation.merge(permits.map_err(|_| FetchError::DeltaBudgetExhausted)?);
         Ok(())
     }
 
@@ -121,6 +123,7 @@ impl SnapshotService {
             fetches: FetchQueue::new(config.max_fetch_count),
             space_retries: SpaceRetries::default(),
             delta_permits: Arc::new(Semaphore::new(config.delta_budget_bytes)),
+            delta_turn: tokio::sync::Mutex::default(),
             stats: Mutex::default(),
             config,
             send,
@@ -200,8 +203,8 @@ impl SnapshotService {
         self.retry_transfer(source, group, true, false).await
     }
 
-    /// Runs [`Self::fetch_changes`] if `accepts_delta`, or else [`Self::fetch_snapshot`]. With `may_use_reserve`, a
-    /// full disk still accepts the snapshot until three eighths of its reserve are left.
+    /// Runs [`Self::fetch_changes`] if `accepts_delta`, or else [`Self::fetch_snapshot`]. With `may_use_reserve`, it
+    /// counts at least as [`crate::DiskUse::Backlog`].
     pub async fn retry_transfer(
         &self,
         source: NodeId,
@@ -212,14 +215,11 @@ impl SnapshotService {
         let context = &*self.context;
         let cancellation_count = context.get_cancellation_count(source);
         let fetch = self.run_transfers(source, cancellation_count, group, accepts_delta, may_use_reserve);
-        // The snapshot of an existing replica can free space.
-        if may_use_reserve || context.store.open_view(group).get_machine().is_some() {
-            return fetch.await;
-        }
+        let has_replica = may_use_reserve || context.store.open_view(group).get_machine().is_some();
         let store = context.store.clone();
         let measure_space =
             async || context.executor.run(Priority::Background, move || store.measure_usable_bytes()).await;
-        context.space_retries.run_fetch(group, measure_space(), fetch).await
+        context.space_retries.run_fetch(group, has_replica, measure_space(), fetch).await
     }
 
     async fn run_transfers(
@@ -233,6 +233,7 @@ impl SnapshotService {
         let context = &*self.context;
         let _permit = context.fetches.acquire_permit(source).await;
         let deadline = Instant::now() + context.config.request_timeout;
+        let mut delta_turn = None;
         loop {
             let mut delta = None;
             if accepts_delta {
@@ -241,10 +242,15 @@ impl SnapshotService {
             }
             match Transfer::new(context, source, cancellation_count).run(group, delta, may_use_reserve).await
             {
-                Err(FetchError::SessionLimitReached) if Instant::now() < deadline => {
+                Err(FetchError::DeltaBudgetExhausted) if delta_turn.is_none() => {
+                    delta_turn = Some(context.delta_turn.lock().await);
+                }
+                Err(FetchError::SessionLimitReached | FetchError::DeltaBudgetExhausted)
+                    if Instant::now() < deadline =>
+                {
                     sleep(SESSION_LIMIT_RETRY_DELAY).await
                 }
-                Err(FetchError::DeltaTooLarge) => accepts_delta = false,
+                Err(FetchError::DeltaTooLarge) => (accepts_delta, delta_turn) = (false, None),
                 Err(error) => return Err(error),
                 Ok(snapshot) => {
                     let mut stats = context.stats.lock();

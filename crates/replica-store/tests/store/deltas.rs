@@ -174,6 +174,31 @@ async fn delay_a_delta_until_another_frees_the_budget() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeat_deltas_that_do_not_fit_together_only_once() {
+    let mut replicas = Replicas::new(10, build_delta_config());
+    let groups = || (1..=8).map(GroupId);
+    let save_groups = |store: &ReplicaStore, model: &GroupModel| {
+        write_groups(store, groups().map(|group| model.clone().take_checkpoint(group)).collect(), 0);
+    };
+    save_groups(&replicas.receiver, &replicas.model);
+    save_groups(&replicas.source, &replicas.model);
+    replicas.change_rows(0..400);
+    save_groups(&replicas.source, &replicas.model);
+    let config = SnapshotConfig { delta_budget_bytes: 80_000, ..build_snapshot_config() };
+    let network = replicas.connect(config);
+    let fetch_delta =
+        async |group| assert!(network.receiver.fetch_changes(SOURCE, group).await.unwrap().is_delta());
+    fetch_delta(GroupId(1)).await;
+    let delta_bytes = network.receiver.get_stats().received_bytes;
+    futures::future::join_all(groups().map(fetch_delta)).await;
+    let received_bytes = network.receiver.get_stats().received_bytes - delta_bytes;
+    assert!(
+        received_bytes < 12 * delta_bytes,
+        "received {received_bytes} bytes for 8 deltas of {delta_bytes}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn refuse_a_delta_whose_base_was_replaced() {
     let mut replicas = Replicas::new(10, build_delta_config());
     replicas.change_rows(0..5);

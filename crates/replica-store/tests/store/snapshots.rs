@@ -390,6 +390,45 @@ async fn finish_one_of_two_copies_that_do_not_fit_together() {
     assert_eq!(fetch_both().await, 1);
 }
 
+/// Each of the receiver's replicas has `byte_count` untiered bytes.
+fn create_replicas(receiver: &ReplicaStore, byte_count: u64) {
+    for group in [GroupId(0), GroupId(1)] {
+        let mut model = GroupModel::default();
+        model.append(1, byte_count);
+        write_groups(receiver, vec![model.take_checkpoint(group)], 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replace_one_of_two_replicas_whose_snapshots_do_not_fit_together() {
+    let (network, _storage, receiver) = connect_to_small_disk(1_600_000);
+    create_replicas(&receiver, 100);
+    let fetches = || [0, 1].map(|group| network.receiver.fetch_snapshot(SOURCE, GroupId(group)));
+    assert!(futures::future::join_all(fetches()).await.iter().all(Result::is_err));
+    finish_maintenance(&receiver, 0);
+    assert!(futures::future::join_all(fetches()).await.iter().any(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn free_discarded_snapshot_without_copying_other_fragments() {
+    let (network, storage, receiver) = connect_to_small_disk(900_000);
+    create_replicas(&receiver, 300_000);
+    let used_bytes = storage.disk.get_used_bytes();
+    network.receiver.fetch_snapshot(SOURCE, GROUP).await.unwrap_err();
+    assert!(storage.disk.get_used_bytes() > used_bytes, "the snapshot has staged no page");
+    finish_maintenance(&receiver, 0);
+    finish_maintenance(&receiver, 0);
+    assert_eq!(storage.disk.get_used_bytes(), used_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leave_space_for_the_next_checkpoint() {
+    let (network, _storage, receiver) = connect_to_small_disk(1_600_000);
+    receiver.set_unsaved_bytes(1_000_000);
+    let result = network.receiver.fetch_snapshot(SOURCE, GROUP).await;
+    assert!(matches!(result, Err(FetchError::Store(StoreError::DiskFull { .. }))), "{result:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn accept_snapshot_while_the_disk_is_low_but_not_full() {
     let mut scenario = Scenario::new();
