@@ -80,6 +80,31 @@ fn open_no_file_in_nonblocking_lookup() {
 }
 
 #[test]
+fn convert_earlier_tables_without_growth() {
+    // Rows like those of streams, whose values start with `zero_count` zeros.
+    let build_rows = |zero_count: usize| {
+        let mut random = StdRng::seed_from_u64(1);
+        let build_row = |index: u32| {
+            let mut value = vec![0; 150];
+            random.fill(&mut value[zero_count..]);
+            (format!("stream/{index:08}").into(), Some(value.into()))
+        };
+        (0..20_000).map(build_row).collect()
+    };
+    let directory = tempfile::tempdir().unwrap();
+    earlier_store::write_earlier_store(directory.path(), [35, 100].map(build_rows));
+    let get_sizes =
+        || ["tables/0", "tables/1"].map(|name| fs::metadata(directory.path().join(name)).unwrap().len());
+    let earlier_sizes = get_sizes();
+    LsmRowStore::open(directory.path(), LsmConfig::default()).unwrap();
+    let sizes = get_sizes();
+    assert!(
+        sizes[0] <= earlier_sizes[0] && sizes[1] <= earlier_sizes[1],
+        "{earlier_sizes:?} became {sizes:?}"
+    );
+}
+
+#[test]
 fn convert_earlier_tables_and_resume_after_corrupt_one() {
     let directory = tempfile::tempdir().unwrap();
     let (model, commits) = (MemoryRowStore::new(), [0, 1].map(build_changes));

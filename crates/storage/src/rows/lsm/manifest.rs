@@ -17,7 +17,7 @@ use super::table::{PAGE_BYTES, TableFile, TableId, read_tables};
 use crate::CorruptionError;
 use crate::descriptors::retry_descriptor_shortage;
 use crate::error::build_version_error;
-use crate::full_disk::{is_disk_full, retry_while_disk_is_full};
+use crate::full_disk::is_disk_full;
 
 pub const TABLES_DIRECTORY: &str = "tables";
 pub const MANIFEST_FILE: &str = "manifest";
@@ -156,9 +156,10 @@ pub fn recover_manifest(directory: &Path) -> io::Result<StoredManifest> {
     }
     let mut stored = read_tables(&tables_directory, || read_manifest(&path))?;
     if stored.version < RELEASE_0_3_FORMAT_VERSION {
+        check_conversion_space(&entries, super::measure_available_bytes(directory)?)?;
         // An earlier release would take a converted table for a corrupt one.
         stored.version = RELEASE_0_3_FORMAT_VERSION;
-        retry_while_disk_is_full(|| stored.write(directory))?;
+        stored.write(directory)?;
     }
     File::open(directory)?.sync_all()?;
     File::open(directory.join(".."))?.sync_all()?;
@@ -169,6 +170,20 @@ pub fn recover_manifest(directory: &Path) -> io::Result<StoredManifest> {
         }
     }
     Ok(stored)
+}
+
+/// A conversion replaces one of `tables` at a time, by one that is no larger, apart from its parity.
+fn check_conversion_space(tables: &[fs::DirEntry], available_bytes: u64) -> io::Result<()> {
+    let sizes = tables.iter().map(|entry| Ok(entry.metadata()?.len())).collect::<io::Result<Vec<_>>>()?;
+    let required_bytes = sizes.iter().max().unwrap_or(&0) + (2 * PAGE_BYTES * (sizes.len() + 1)) as u64;
+    if available_bytes < required_bytes {
+        let message = format!(
+            "converting the rows of an earlier release needs {required_bytes} bytes of free disk space, but \
+             {available_bytes} are available; the rows are unchanged"
+        );
+        return Err(io::Error::new(ErrorKind::StorageFull, message));
+    }
+    Ok(())
 }
 
 fn build_corruption_error(path: &Path, cause: &str) -> io::Error {
@@ -207,6 +222,19 @@ pub fn decode_manifest(path: &Path, content: &[u8]) -> io::Result<StoredManifest
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn refuse_conversion_without_space_and_keep_the_earlier_version() {
+        let directory = tempfile::tempdir().unwrap();
+        let stored = recover_manifest(directory.path()).unwrap();
+        StoredManifest { version: 2, ..stored }.write(directory.path()).unwrap();
+        let available_bytes = super::super::measure_available_bytes(directory.path()).unwrap();
+        let sparse_table = File::create(directory.path().join(TABLES_DIRECTORY).join("7")).unwrap();
+        sparse_table.set_len(2 * available_bytes).unwrap();
+
+        assert_eq!(recover_manifest(directory.path()).err().unwrap().kind(), ErrorKind::StorageFull);
+        assert_eq!(read_manifest(&directory.path().join(MANIFEST_FILE)).unwrap().version, 2);
+    }
 
     #[test]
     fn refuse_unknown_version_and_keep_tables() {

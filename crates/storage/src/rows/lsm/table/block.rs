@@ -15,8 +15,6 @@ use crate::CorruptionError;
 const PLAIN_TAG: u8 = 0;
 /// The rows' length as a `u32`, and an LZ4 block.
 const LZ4_TAG: u8 = 1;
-/// Each lookup decompresses a block, so compression must save its size divided by this.
-const MIN_SAVING_DIVISOR: usize = 4;
 
 pub fn get_shared_length(left: &[u8], right: &[u8]) -> usize {
     left.iter().zip(right).take_while(|(left, right)| left == right).count()
@@ -29,12 +27,13 @@ pub fn encode_row(shared_length: usize, key: &[u8], value: Option<&[u8]>, rows: 
     rows.extend_from_slice(value.unwrap_or_default());
 }
 
-/// Turns the rows in `output[start..]` into a block. Returns whether it has compressed them.
-pub fn finish_block(output: &mut Vec<u8>, start: usize, tries_compression: bool) -> bool {
+/// Turns the rows in `output[start..]` into a block. Returns whether it has compressed them, which it does if that
+/// saves more than `min_saved_bytes`.
+pub fn finish_block(output: &mut Vec<u8>, start: usize, min_saved_bytes: Option<usize>) -> bool {
     let rows = &output[start..];
-    let compressed_rows = tries_compression.then(|| lz4_flex::compress_prepend_size(rows));
-    let compressed_rows =
-        compressed_rows.filter(|bytes| bytes.len() < rows.len() - rows.len() / MIN_SAVING_DIVISOR);
+    let compressed_rows = min_saved_bytes.and_then(|min_saved_bytes| {
+        Some(lz4_flex::compress_prepend_size(rows)).filter(|bytes| bytes.len() + min_saved_bytes < rows.len())
+    });
     if let Some(bytes) = &compressed_rows {
         output.truncate(start);
         output.extend_from_slice(bytes);

@@ -14,7 +14,6 @@ use super::cache::SlotCache;
 use super::index::BlockHandle;
 use super::{Compression, MAGIC, Page, TableFile, TableId, TableMetadata, TableWriter, convert_error};
 use crate::descriptors::retry_descriptor_shortage;
-use crate::full_disk::retry_while_disk_is_full;
 use crate::rows::lsm::upgrade::copy_earlier_table;
 
 const MAX_OPEN_TABLE_FILES: usize = 256;
@@ -55,7 +54,8 @@ impl TableDirectory {
         let read_or_convert = || match read_metadata(&path)? {
             Some(result) => Ok(result),
             None => {
-                retry_while_disk_is_full(|| self.convert_table(&path, id))?;
+                // A full disk fails the start, and the next one continues. No signal would end a wait.
+                self.convert_table(&path, id)?;
                 read_metadata(&path)?.ok_or_else(|| build_format_error("its conversion has no trailer"))
             }
         };
@@ -86,7 +86,7 @@ impl TableDirectory {
 
     fn convert_table(&self, path: &Path, id: TableId) -> io::Result<()> {
         // If it remains, the next start removes it.
-        let mut table = UnfinishedTable::create(path.with_extension("new"), id, Compression::WhereEffective)?;
+        let mut table = UnfinishedTable::create(path.with_extension("new"), id, Compression::Dense)?;
         copy_earlier_table(path, id, &mut table.writer)?;
         if !table.writer.finish()? {
             return Err(build_format_error("it has no row"));

@@ -14,6 +14,10 @@ use super::{MAGIC, TableId, TableMetadata};
 
 /// A lookup reads and verifies one block of about this size.
 const BLOCK_BYTES: usize = 2048;
+/// Twice the size in releases 0.1 and 0.2.
+const DENSE_BLOCK_BYTES: usize = 8192;
+/// Each lookup decompresses a block, so compression must save its size divided by this.
+const MIN_SAVING_DIVISOR: usize = 4;
 const MIN_BLOCKS_PER_PARTITION: usize = 64;
 /// The top-level index, which has a key for each partition and stays in memory, is thus at most about 1/256 of the
 /// table's keys.
@@ -27,11 +31,14 @@ const WRITE_BYTES: usize = 256 << 10;
 pub enum Compression {
     None,
     WhereEffective,
+    /// Larger blocks, each compressed if that saves a byte. A converted table is then no larger than its original.
+    Dense,
 }
 
 pub struct TableWriter {
     file: File,
     metadata: TableMetadata,
+    is_dense: bool,
     /// The bytes after `written_bytes`. Those from `block_start` on are the rows of the open block.
     output: Vec<u8>,
     written_bytes: u64,
@@ -54,6 +61,7 @@ impl TableWriter {
         Self {
             file,
             metadata: TableMetadata { id, ..TableMetadata::default() },
+            is_dense: compression == Compression::Dense,
             output: Vec::new(),
             written_bytes: 0,
             parity: Parity::default(),
@@ -74,7 +82,9 @@ impl TableWriter {
         let mut shared_length = get_shared_length(last_key, key);
         assert!(last_key.get(shared_length) < key.get(shared_length), "row keys are not strictly ascending");
         let row_bytes = key.len() - shared_length + value.map_or(0, <[u8]>::len);
-        if self.output.len() - self.block_start + row_bytes > BLOCK_BYTES {
+        if self.output.len() - self.block_start + row_bytes
+            > if self.is_dense { DENSE_BLOCK_BYTES } else { BLOCK_BYTES }
+        {
             self.end_block()?;
         }
         if self.output.len() == self.block_start {
@@ -96,7 +106,10 @@ impl TableWriter {
         if self.output.len() == self.block_start {
             return Ok(());
         }
-        if !finish_block(&mut self.output, self.block_start, self.plain_block_count == 0) {
+        let row_bytes = self.output.len() - self.block_start;
+        let min_saved_bytes = if self.is_dense { 0 } else { row_bytes / MIN_SAVING_DIVISOR };
+        let min_saved_bytes = (self.plain_block_count == 0).then_some(min_saved_bytes);
+        if !finish_block(&mut self.output, self.block_start, min_saved_bytes) && !self.is_dense {
             self.plain_block_count = self.plain_block_count.checked_sub(1).unwrap_or(SKIPPED_BLOCK_COUNT);
         }
         if self.partition.get_entry_count() == 0 {
