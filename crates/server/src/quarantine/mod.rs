@@ -28,6 +28,8 @@ const SALVAGE_DIRECTORY: &str = "salvage";
 const MAX_QUARANTINE_COUNT: usize = 3;
 /// A salvage reads each index page once or twice.
 const SALVAGE_CACHE_BYTES: u64 = 4 << 20;
+/// A copy of the WAL leaves this much space, for the checkpoint that saves the replayed frames.
+const MIN_AVAILABLE_BYTES: u64 = 512 << 20;
 
 fn is_caused_by_corruption(error: &anyhow::Error) -> bool {
     error.chain().any(|cause| {
@@ -142,7 +144,7 @@ fn write_salvage(disk: &LocalDisk, directory: &Path) -> anyhow::Result<()> {
     let source = LsmRowStore::open(root.join("rows"), config)?.snapshot();
     let target = LsmRowStore::open(directory.join("rows"), config)?;
     let discarded_groups = salvage_replicas(disk, &*source, &target, read_wall_clock())?;
-    copy_wal(root, &directory.join("wal"))?;
+    copy_wal(disk, &directory.join("wal"))?;
     // No later run writes to an existing hot file.
     duplicate_files(&root.join("hot"), &directory.join("hot"), |source, target| {
         fs::hard_link(source, target)
@@ -157,15 +159,18 @@ fn write_salvage(disk: &LocalDisk, directory: &Path) -> anyhow::Result<()> {
 pub(crate) fn quarantine_wal(disk: &LocalDisk) -> io::Result<()> {
     let directory = format!("{QUARANTINE_DIRECTORY}/wal-{}", read_wall_clock().0);
     disk.create_directory(QUARANTINE_DIRECTORY)?;
-    copy_wal(disk.get_root(), &disk.get_root().join(&directory))?;
+    copy_wal(disk, &disk.get_root().join(&directory))?;
     tracing::warn!(directory, "copied the damaged WAL into quarantine");
     disk.sync_directory(QUARANTINE_DIRECTORY)
 }
 
 /// A bad sector or a full disk prevents a copy. A link is then enough, because the WAL recycles only the files that it
 /// has replayed completely.
-fn copy_wal(root: &Path, target_directory: &Path) -> io::Result<()> {
-    duplicate_files(&root.join("wal"), target_directory, |source, target| {
+fn copy_wal(disk: &LocalDisk, target_directory: &Path) -> io::Result<()> {
+    duplicate_files(&disk.get_root().join("wal"), target_directory, |source, target| {
+        if disk.get_available_bytes()? < fs::metadata(source)?.len() + MIN_AVAILABLE_BYTES {
+            return fs::hard_link(source, target);
+        }
         (fs::copy(source, target).and_then(|_| File::open(target)?.sync_all())).or_else(|_| {
             ignore_not_found(fs::remove_file(target)).and_then(|()| fs::hard_link(source, target))
         })
