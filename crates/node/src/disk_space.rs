@@ -3,9 +3,12 @@
 use tailwater_replica_store::DiskUse;
 use tailwater_replication::DiskLimits;
 use tailwater_storage::RowUsage;
+use tailwater_tiering::DiskMargins;
 
 /// All writes are refused below the reserve divided by this.
 const EXHAUSTED_RESERVE_DIVISOR: u64 = 4;
+/// Exceeds one table of the row store's compaction.
+const MAX_ERASURE_MARGIN_BYTES: u64 = 40 << 20;
 
 /// One measurement of the disk.
 #[derive(Debug, Clone, Copy)]
@@ -16,19 +19,27 @@ pub(crate) struct DiskSpace {
     pub rows: RowUsage,
     /// The size of the hot files, which uploads free.
     pub hot_file_bytes: u64,
+    /// The untiered bytes if the disk holds the bucket. All may be uploaded before the first hot file is freed.
+    pub upload_reserve_bytes: u64,
 }
 
 impl Default for DiskSpace {
     /// Imposes no limit.
     fn default() -> Self {
-        Self { available_bytes: u64::MAX, reserved_bytes: 0, rows: RowUsage::default(), hot_file_bytes: 0 }
+        Self {
+            available_bytes: u64::MAX,
+            reserved_bytes: 0,
+            rows: RowUsage::default(),
+            hot_file_bytes: 0,
+            upload_reserve_bytes: 0,
+        }
     }
 }
 
 impl DiskSpace {
     /// Returns the free space below which the node refuses appends and creations.
     pub fn get_append_limit_bytes(&self) -> u64 {
-        self.reserved_bytes + self.rows.merge_reserve_bytes
+        self.reserved_bytes + self.rows.merge_reserve_bytes + self.upload_reserve_bytes
     }
 
     pub fn is_full(&self) -> bool {
@@ -40,6 +51,15 @@ impl DiskSpace {
     pub fn is_exhausted(&self) -> bool {
         let margin_bytes = self.rows.live_bytes.min(self.reserved_bytes / EXHAUSTED_RESERVE_DIVISOR);
         self.available_bytes < self.rows.merge_reserve_bytes + margin_bytes
+    }
+
+    /// Only erasure frees the space of a bucket on the disk, so it may use all of the reserve but what checkpoints need.
+    pub fn get_bucket_margins(&self) -> DiskMargins {
+        DiskMargins {
+            segment_bytes: MAX_ERASURE_MARGIN_BYTES.min(self.reserved_bytes / EXHAUSTED_RESERVE_DIVISOR),
+            table_bytes: self.get_append_limit_bytes() - self.reserved_bytes / 2,
+            optional_run_bytes: self.get_append_limit_bytes(),
+        }
     }
 
     /// `untiered_bytes` includes the stream bytes that are not yet saved.
@@ -56,6 +76,8 @@ impl DiskSpace {
     /// Returns the size of the rows at which they alone make the disk full.
     pub fn get_row_capacity_bytes(&self) -> u64 {
         let used_bytes = self.rows.live_bytes + self.rows.reclaimable_bytes + self.hot_file_bytes;
-        self.available_bytes.saturating_add(used_bytes).saturating_sub(self.get_append_limit_bytes())
+        self.available_bytes
+            .saturating_add(used_bytes)
+            .saturating_sub(self.reserved_bytes + self.rows.merge_reserve_bytes)
     }
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tailwater_replica_store::SnapshotServer;
+use tailwater_replica_store::{SnapshotServer, StoreStats};
 use tailwater_types::{GroupId, Priority, Trust};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{sleep, timeout};
@@ -22,8 +22,6 @@ const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const COMPACTION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A WAL of this size starts a checkpoint, which bounds the disk space and the replay at a restart.
 const MAX_WAL_BYTES: u64 = 256 << 20;
-/// Exceeds one table of the row store's compaction.
-const MAX_ERASURE_MARGIN_BYTES: u64 = 40 << 20;
 
 pub(crate) async fn run_maintenance(
     joined: &JoinedNode,
@@ -71,20 +69,18 @@ async fn maintain_disk(node: &LocalNode, shared: &Shared, is_store_local: bool) 
             Err(error) if error.kind() == std::io::ErrorKind::StorageFull => 0,
             result => result.map_err(NodeError::wrap_io_error("prepare WAL files"))?,
         };
-        let (rows, hot_file_bytes) =
-            (node.environment.rows.get_usage(), shared.store.get_stats().hot_file_bytes);
-        let space = DiskSpace { available_bytes, reserved_bytes, rows, hot_file_bytes };
+        let StoreStats { hot_file_bytes, untiered_bytes, .. } = shared.store.get_stats();
+        let (rows, pending_bytes) = (node.environment.rows.get_usage(), shared.get_pending_stream_bytes());
+        let upload_reserve_bytes = if is_store_local { untiered_bytes + pending_bytes } else { 0 };
+        let space = DiskSpace { available_bytes, reserved_bytes, rows, hot_file_bytes, upload_reserve_bytes };
         let is_full = space.is_full();
         shared.tiering.set_disk_full(is_full);
         shared.tiering.set_free_disk_bytes(available_bytes, space.get_append_limit_bytes().saturating_mul(2));
         if is_store_local {
-            // Only erasure frees the bucket's space, so it may use all of the reserve but what checkpoints need.
-            shared
-                .tiering
-                .set_available_disk_bytes(available_bytes, MAX_ERASURE_MARGIN_BYTES.min(reserved_bytes / 4));
+            shared.tiering.set_available_disk_bytes(available_bytes, space.get_bucket_margins());
         }
         *shared.disk_space.lock() = space;
-        shared.store.set_unsaved_bytes(shared.get_pending_stream_bytes());
+        shared.store.set_unsaved_bytes(pending_bytes);
         if std::mem::replace(&mut was_full, is_full) != is_full {
             tracing::warn!(
                 is_full,

@@ -63,7 +63,8 @@ impl RunningNode {
             self.node.environment.executor.run(Priority::Foreground, move || store.measure_usable_bytes());
         // Uploaded bytes are trimmed before the disk is full.
         let usable_bytes = usable_bytes.await.ok()?.saturating_add(stats.live_bytes);
-        let reserved_bytes = self.node.config.get_budgets().reserved_disk_bytes;
+        let reserved_bytes = self.node.config.get_budgets().reserved_disk_bytes
+            + self.shared.disk_space.lock().upload_reserve_bytes;
         Some(StorageUsage {
             untiered_bytes: stats.untiered_bytes,
             row_bytes: self.node.environment.rows.get_usage().live_bytes,

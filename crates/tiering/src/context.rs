@@ -22,7 +22,7 @@ use crate::budget::{RateLimit, UploadWindow};
 use crate::catalog::build_catalog_path;
 use crate::confirmation::MAX_PEER_LOOKUPS_PER_SECOND;
 use crate::delegated_repairs::DelegatedRepairs;
-use crate::disk_space::DiskSpace;
+use crate::disk_space::{DiskMargins, DiskSpace};
 use crate::metrics::Counter;
 use crate::metrics::RequestDurations;
 use crate::missing_objects::MissingObjects;
@@ -227,9 +227,9 @@ impl TieringContext {
         matches!(tokio::time::timeout(timeout, self.bucket.has_path(&path)).await, Ok(Ok(_)))
     }
 
-    /// Limits the outputs of rewrites, for a bucket on the node's disk. All but small ones leave `margin_bytes` free.
-    pub fn set_available_disk_bytes(&self, available_bytes: u64, margin_bytes: u64) {
-        self.disk_space.set_available_bytes(available_bytes, margin_bytes);
+    /// Limits the outputs of maintenance, for a bucket on the node's disk.
+    pub fn set_available_disk_bytes(&self, available_bytes: u64, margins: DiskMargins) {
+        self.disk_space.set_available_bytes(available_bytes, margins);
     }
 
     /// Suspends merges, whose outputs stay beside their inputs for a while. The bucket may be on the same disk.

@@ -1,4 +1,4 @@
-//! Keeps the outputs of rewrites from filling a disk that holds the bucket. Their inputs stay for the grace period.
+//! Keeps the outputs of maintenance from filling a disk that holds the bucket. Their inputs stay for the grace period.
 
 use parking_lot::Mutex;
 
@@ -7,12 +7,29 @@ use parking_lot::Mutex;
 const SMALL_OUTPUT_DIVISOR: u64 = 8;
 const MIN_AVAILABLE_BYTES: u64 = 4 << 20;
 
+/// The free space that each kind of output leaves, in ascending order.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct DiskMargins {
+    /// For an object of segments. The input that it replaces is deleted within minutes.
+    pub segment_bytes: u64,
+    /// For a table of the row archive. Its inputs can stay for days, during which deletions must be accepted.
+    pub table_bytes: u64,
+    /// For a run of the archive that has no deadline, and so must not stop appends.
+    pub optional_run_bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum OutputKind {
+    Segment { input_bytes: u64 },
+    Table,
+    OptionalRun,
+}
+
 #[derive(Default)]
 struct State {
     /// Absent unless the disk holds the bucket.
     available_bytes: Option<u64>,
-    /// The free space that other outputs leave.
-    margin_bytes: u64,
+    margins: DiskMargins,
     /// The size of the outputs that are being written.
     reserved_bytes: u64,
 }
@@ -27,21 +44,19 @@ pub(crate) struct DiskReservation<'a> {
 }
 
 impl DiskSpace {
-    pub fn set_available_bytes(&self, available_bytes: u64, margin_bytes: u64) {
+    pub fn set_available_bytes(&self, available_bytes: u64, margins: DiskMargins) {
         let mut state = self.0.lock();
-        (state.available_bytes, state.margin_bytes) = (Some(available_bytes), margin_bytes);
+        (state.available_bytes, state.margins) = (Some(available_bytes), margins);
     }
 
     /// Returns whether `byte_count` more bytes would be refused.
-    pub fn is_below(&self, byte_count: u64) -> bool {
-        let state = self.0.lock();
-        state.is_below(byte_count, state.margin_bytes)
+    pub fn is_below(&self, byte_count: u64, kind: OutputKind) -> bool {
+        self.0.lock().is_below(byte_count, kind)
     }
 
-    pub fn try_reserve_bytes(&self, byte_count: u64, input_bytes: u64) -> Option<DiskReservation<'_>> {
+    pub fn try_reserve_bytes(&self, byte_count: u64, kind: OutputKind) -> Option<DiskReservation<'_>> {
         let mut state = self.0.lock();
-        let is_small = byte_count <= input_bytes / SMALL_OUTPUT_DIVISOR;
-        if state.is_below(byte_count, if is_small { MIN_AVAILABLE_BYTES } else { state.margin_bytes }) {
+        if state.is_below(byte_count, kind) {
             return None;
         }
         state.reserved_bytes += byte_count;
@@ -49,9 +64,26 @@ impl DiskSpace {
     }
 }
 
+impl DiskReservation<'_> {
+    /// Releases up to `byte_count` unused bytes.
+    pub fn release_bytes(&mut self, byte_count: u64) {
+        let byte_count = byte_count.min(self.byte_count);
+        self.byte_count -= byte_count;
+        self.space.0.lock().reserved_bytes -= byte_count;
+    }
+}
+
 impl State {
     /// Concurrent outputs get half of the spare space, because other nodes may share the disk.
-    fn is_below(&self, byte_count: u64, margin_bytes: u64) -> bool {
+    fn is_below(&self, byte_count: u64, kind: OutputKind) -> bool {
+        let margin_bytes = match kind {
+            OutputKind::Segment { input_bytes } if byte_count <= input_bytes / SMALL_OUTPUT_DIVISOR => {
+                MIN_AVAILABLE_BYTES
+            }
+            OutputKind::Segment { .. } => self.margins.segment_bytes,
+            OutputKind::Table => self.margins.table_bytes,
+            OutputKind::OptionalRun => self.margins.optional_run_bytes,
+        };
         let spare_bytes =
             self.available_bytes.map(|available_bytes| available_bytes.saturating_sub(margin_bytes));
         spare_bytes.is_some_and(|spare_bytes| self.reserved_bytes + byte_count > spare_bytes / 2)

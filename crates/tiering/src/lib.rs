@@ -50,6 +50,7 @@ pub use catalog::{
     find_restore_source, list_restored_clusters, load_source_branch,
 };
 pub use context::{TieringConfig, TieringContext};
+pub use disk_space::DiskMargins;
 pub use history::{BranchId, UploadHistory};
 pub use host::{LedGroup, ProposalResult, TieringHost, WriteAccess};
 pub use maintenance::{GroupEpochs, LifecycleConfig, MISSING_SEGMENTS_MESSAGE, accept_restore_loss};

@@ -7,12 +7,13 @@ use rand::{RngCore, SeedableRng};
 use tailwater_node::Budgets;
 use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_storage::{Disk, RowStore};
-use tailwater_types::{Operation, Outcome};
-use tokio::time::sleep;
+use tailwater_types::{GroupId, Operation, Outcome};
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
-use crate::store_binding::connect_faulty_store;
+use crate::restore::enable_frequent_erasure;
+use crate::store_binding::{connect_faulty_store, get_bucket_bytes};
 use crate::{build_name, check_streams, create_streams};
 
 /// Their rows are much larger than a WAL file, whose creation lowers the free space for a moment.
@@ -107,11 +108,20 @@ fn refuse_deletions_before_they_exhaust_the_disk() {
 
 const SMALL_RESERVE_BYTES: u64 = 8 << 20;
 
+fn shrink_reserve(launcher: &mut Launcher) -> &mut Budgets {
+    let budgets = launcher.start_node(1, &Machine::default()).unwrap().node.get_config().get_budgets();
+    launcher.tuning.budgets.insert(Budgets { reserved_disk_bytes: SMALL_RESERVE_BYTES, ..budgets })
+}
+
+fn generate_bytes(seed: usize, byte_count: u64) -> Vec<u8> {
+    let mut data = vec![0; byte_count as usize];
+    StdRng::seed_from_u64(seed as u64).fill_bytes(&mut data);
+    data
+}
+
 /// Node 3 misses twice its reserve during an outage of the store, and a quorum then needs it. Its disk keeps its size.
 async fn recover_full_follower(mut launcher: Launcher, log_bytes: usize) {
-    let budgets = launcher.start_node(1, &Machine::default()).unwrap().node.get_config().get_budgets();
-    launcher.tuning.budgets =
-        Some(Budgets { reserved_disk_bytes: SMALL_RESERVE_BYTES, log_bytes, ..budgets });
+    shrink_reserve(&mut launcher).log_bytes = log_bytes;
     let store = connect_faulty_store(&mut launcher);
     let (machines, mut processes) = launcher.create_cluster().await;
     create_streams(&processes[0], 0..16).await;
@@ -119,10 +129,9 @@ async fn recover_full_follower(mut launcher: Launcher, log_bytes: usize) {
     let disk = &machines[2].disk;
     disk.set_capacity(disk.get_used_bytes() + SMALL_RESERVE_BYTES * 5 / 4);
     store.state.lock().is_down = true;
-    let (router, mut generator) = (processes[0].wait_for_router().await, StdRng::seed_from_u64(1));
+    let router = processes[0].wait_for_router().await;
     for index in 0..160 {
-        let mut data = vec![0; SMALL_RESERVE_BYTES as usize / 64];
-        generator.fill_bytes(&mut data);
+        let data = generate_bytes(index, SMALL_RESERVE_BYTES / 64);
         router.submit_write(build_name(index % 16), build_append(data)).await.unwrap();
         sleep(Duration::from_millis(20)).await;
     }
@@ -131,7 +140,7 @@ async fn recover_full_follower(mut launcher: Launcher, log_bytes: usize) {
     processes.remove(1);
     for _ in 0..1500 {
         let available_bytes = disk.get_available_bytes().unwrap();
-        assert!(available_bytes > SMALL_RESERVE_BYTES / 16, "available_bytes is {available_bytes}");
+        assert!(available_bytes > SMALL_RESERVE_BYTES / 4, "available_bytes is {available_bytes}");
         assert!(!processes[1].task.is_finished(), "node 3 has run out of space");
         sleep(Duration::from_millis(10)).await;
     }
@@ -151,4 +160,82 @@ fn recover_full_follower_whose_missed_entries_do_not_fit() {
 #[test]
 fn recover_full_follower_whose_snapshots_do_not_fit() {
     run_test(async |launcher| recover_full_follower(launcher, 1 << 20).await);
+}
+
+async fn start_node_with_local_bucket(launcher: &mut Launcher, machine: &Machine) -> Process {
+    (launcher.store_url, launcher.seed_count) = ("file:///bucket", 1);
+    let process = launcher.start_node(1, machine).unwrap();
+    process.node.initialize_cluster(1, Some(1)).await.unwrap();
+    process
+}
+
+/// Leaves `free_bytes`, less the growth of the bucket, until `is_finished`. Returns the least free space.
+async fn charge_bucket_to_disk(
+    launcher: &Launcher,
+    machine: &Machine,
+    free_bytes: u64,
+    is_finished: impl AsyncFn() -> bool,
+) -> u64 {
+    let (capacity_bytes, mut min_bytes) = (get_bucket_bytes(launcher).await + free_bytes, free_bytes);
+    while !is_finished().await {
+        let available_bytes = capacity_bytes.saturating_sub(get_bucket_bytes(launcher).await);
+        machine.disk.set_capacity(machine.disk.get_used_bytes() + available_bytes);
+        min_bytes = min_bytes.min(available_bytes);
+        sleep(Duration::from_millis(10)).await;
+    }
+    min_bytes
+}
+
+#[test]
+fn delay_merge_of_archive_until_it_fits_on_disk_that_holds_the_bucket() {
+    const RESERVE_BYTES: u64 = 16 << 10;
+    run_test(async |mut launcher| {
+        shrink_reserve(&mut launcher).reserved_disk_bytes = RESERVE_BYTES;
+        enable_frequent_erasure(&mut launcher);
+        launcher.lifecycle.archive_delay = Duration::from_secs(2);
+        launcher.lifecycle.archive_cache_bytes = Some(0);
+        launcher.lifecycle.erasure_deadline = Duration::from_secs(20);
+        launcher.tuning.tiering.archive.table_bytes = 4 << 10;
+        let machine = Machine::default();
+        let process = start_node_with_local_bucket(&mut launcher, &machine).await;
+        create_streams(&process, 0..3000).await;
+        let get_archive = || process.node.open_view(GroupId(0))?.get_header()?.archive.clone();
+        wait_until(async || get_archive().is_some_and(|archive| archive.archived_count == 3000)).await;
+        sleep(Duration::from_secs(15)).await;
+        let table_bytes: u64 = get_archive().unwrap().runs.iter().map(|run| run.byte_count).sum();
+        assert!(table_bytes > RESERVE_BYTES, "table_bytes is {table_bytes}");
+
+        assert!(!is_write_refused(&process, 0, Operation::Delete).await);
+        sleep(Duration::from_secs(5)).await;
+        let end_time = Instant::now() + Duration::from_secs(20);
+        let is_finished = async || Instant::now() >= end_time;
+        let min_bytes = charge_bucket_to_disk(&launcher, &machine, RESERVE_BYTES, is_finished).await;
+        assert!(min_bytes >= RESERVE_BYTES / 2, "the free space fell to {min_bytes} bytes");
+        assert!(!is_write_refused(&process, 1, Operation::Delete).await);
+        assert!(get_archive().unwrap().unmerged_since.is_some());
+
+        let is_merged = async || get_archive().unwrap().merged_marker_count == 2;
+        charge_bucket_to_disk(&launcher, &machine, 8 * table_bytes, is_merged).await;
+    });
+}
+
+#[test]
+fn keep_space_for_uploads_to_disk_that_holds_the_bucket() {
+    run_test(async |mut launcher| {
+        shrink_reserve(&mut launcher);
+        launcher.flush_interval = Duration::from_secs(3600);
+        let machine = Machine::default();
+        let process = start_node_with_local_bucket(&mut launcher, &machine).await;
+        create_streams(&process, 0..1).await;
+        machine.disk.set_capacity(machine.disk.get_used_bytes() + 3 * SMALL_RESERVE_BYTES);
+        for seed in 0.. {
+            if is_write_refused(&process, 0, build_append(generate_bytes(seed, 64 << 10))).await {
+                break;
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+        let available_bytes = machine.disk.get_available_bytes().unwrap();
+        let untiered_bytes = process.node.get_stats().await.store.untiered_bytes;
+        assert!(available_bytes > untiered_bytes, "{untiered_bytes} bytes do not fit in {available_bytes}");
+    });
 }

@@ -23,6 +23,7 @@ use super::merge::{WRITER_OPTIONS, partition_into_rewrites};
 use super::rewrite::{MAX_REWRITES_PER_GROUP, ManifestEditor, PreparedRewrite};
 use super::{GroupTask, MaintenanceError, Result};
 use crate::TieringHost;
+use crate::disk_space::OutputKind;
 use crate::phase::get_phase_delay;
 use crate::transfer::UploadClass;
 
@@ -130,7 +131,11 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
         // They must not take the disk space that the first one needs.
         let max_output_bytes = MAX_REWRITES_PER_GROUP as u64 * task.limits.max_object_bytes;
         let rewrite_count =
-            if task.context.disk_space.is_below(max_output_bytes) { 1 } else { MAX_REWRITES_PER_GROUP };
+            if task.context.disk_space.is_below(max_output_bytes, OutputKind::Segment { input_bytes: 0 }) {
+                1
+            } else {
+                MAX_REWRITES_PER_GROUP
+            };
         let mut rewrites = pin!(rewrites.try_flatten().try_buffered(rewrite_count));
         while let Some((inputs, rewrite)) = rewrites.try_next().await? {
             progress.next_segment = SegmentId(inputs[inputs.len() - 1].last_segment.0 + 1);

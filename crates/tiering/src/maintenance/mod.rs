@@ -67,9 +67,7 @@ enum MaintenanceError {
     DeletionSuspended,
     #[error("object store request failed: {0}")]
     Request(#[from] RequestError),
-    #[error(
-        "the disk has no space for a rewritten object of {0} bytes; deleting replaced objects may free some"
-    )]
+    #[error("the disk has no space for {0} bytes of new objects; deleting replaced objects may free some")]
     DiskFull(u64),
     #[error("cannot read rows: {0}")]
     Rows(#[from] io::Error),

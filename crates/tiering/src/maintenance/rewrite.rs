@@ -9,6 +9,7 @@ use tailwater_types::{ObjectDescriptor, Priority};
 use super::{GroupTask, MaintenanceError, Result};
 use crate::TieringHost;
 use crate::bucket::{Bucket, get_transfer_timeout};
+use crate::disk_space::{DiskReservation, OutputKind};
 use crate::transfer::{UploadClass, UploadedObject, decode_footer};
 
 /// Objects of one group that are rewritten concurrently, within the node's limits on rewrites and their memory.
@@ -139,8 +140,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                     (inputs[0].first_segment, inputs[inputs.len() - 1].last_segment);
                 let identity = SegmentIdentity { group: led_group.group, first_segment, last_segment };
                 let _disk_reservation =
-                    (context.disk_space.try_reserve_bytes(segment.byte_count, input_bytes))
-                        .ok_or(MaintenanceError::DiskFull(segment.byte_count))?;
+                    self.reserve_disk_bytes(segment.byte_count, OutputKind::Segment { input_bytes })?;
                 let object =
                     context.upload_object(self.host, led_group, identity, &segment, class, || false).await?;
                 // Like an upload, it holds no memory during the verification, which is another round trip.
@@ -169,12 +169,25 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
     }
 
+    pub(super) fn reserve_disk_bytes(
+        &self,
+        byte_count: u64,
+        kind: OutputKind,
+    ) -> Result<DiskReservation<'_>> {
+        self.context
+            .disk_space
+            .try_reserve_bytes(byte_count, kind)
+            .ok_or(MaintenanceError::DiskFull(byte_count))
+    }
+
     pub(super) async fn upload_object(
         &self,
         identity: SegmentIdentity,
         segment: &EncodedSegment,
         class: UploadClass,
     ) -> Result<UploadedObject<'_>> {
+        let _reservation =
+            self.reserve_disk_bytes(segment.byte_count, OutputKind::Segment { input_bytes: 0 })?;
         let object =
             self.context.upload_object(self.host, self.led_group, identity, segment, class, || false).await?;
         Ok(self.context.verify_upload(self.host, self.led_group.group, object).await?)

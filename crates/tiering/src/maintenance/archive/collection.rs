@@ -39,9 +39,12 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     }
 
     /// Returns how long the tables of a dead run stay. A merge can replace all tables of a group, and a forced recovery
-    /// from a replica or a backup that lacks the merge needs them.
-    fn get_table_grace(&self) -> Duration {
+    /// from a replica or a backup that lacks the merge needs them. No state needs those of an abandoned run.
+    fn get_table_grace(&self, run_id: ArchiveRunId) -> Duration {
         let config = self.get_config();
+        if run_id > self.get_archive_state().committed_run_id && self.lacks_space_for_run() {
+            return config.limit_wait(config.gc_grace);
+        }
         let grace = (config.erasure_deadline / DEADLINE_SHARES_PER_GRACE)
             .min(config.archive_delay.saturating_mul(MAX_DELAYS_PER_GRACE));
         grace.max(config.limit_wait(config.gc_grace))
@@ -56,7 +59,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 self.purge_pages(run_id).await?;
                 state.purged_run_ids.insert(run_id);
             }
-            if self.host.get_time().earliest.abs_diff(time) >= self.get_table_grace() {
+            if self.host.get_time().earliest.abs_diff(time) >= self.get_table_grace(run_id) {
                 self.delete_tables(run_id).await?;
                 state.purged_run_ids.remove(&run_id);
             }

@@ -78,7 +78,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             return Ok(());
         }
         self.verify_access(WriteAccess::Delete).await?;
-        self.merge_remaining_tables(archive, lost_keys).await?;
+        self.merge_all_runs(archive, lost_keys).await?;
         tracing::warn!(%group, ?missing_tables, "gave up the streams in lost tables of the row archive");
         Ok(())
     }

@@ -9,7 +9,8 @@ use tokio::time::{Instant, timeout_at};
 
 use super::run_writer::RunWriter;
 use crate::TieringHost;
-use crate::maintenance::{GroupTask, Result};
+use crate::disk_space::OutputKind;
+use crate::maintenance::{GroupTask, MaintenanceError, Result};
 
 /// A lookup probes a filter of each run, and a listing reads a block of each.
 const MAX_RUN_COUNT: usize = 7;
@@ -34,30 +35,56 @@ fn choose_merged_count(runs: &[ArchiveRun]) -> Option<usize> {
     (merged_count > 1).then_some(merged_count)
 }
 
+/// Returns the size of a merge of all runs, if their records have equal sizes.
+fn estimate_merged_bytes(archive: &ArchiveState) -> u64 {
+    let byte_count: u64 = archive.runs.iter().map(|run| run.byte_count).sum();
+    let record_count: u64 = archive.runs.iter().map(|run| run.record_count).sum();
+    byte_count.min(byte_count.div_ceil(record_count.max(1)).saturating_mul(archive.archived_count))
+}
+
 impl<Host: TieringHost> GroupTask<'_, Host> {
     /// Unless `is_paced`, a merge by size does not wait for the pacer either.
     pub(super) async fn merge_due_runs(&self, is_paced: bool) -> Result<()> {
         let archive = self.get_archive_state();
-        let (replaced_count, paced_until) = if self.is_archive_erasure_due(&archive) {
-            (archive.runs.len(), Instant::now())
-        } else if let Some(merged_count) = choose_merged_count(&archive.runs) {
-            let paced_time =
-                if is_paced { self.get_archive_interval() / PACED_TIME_DIVISOR } else { Duration::ZERO };
-            (merged_count, Instant::now() + paced_time)
-        } else {
+        if !self.is_archive_erasure_due(&archive) {
+            return self.merge_newest_runs(&archive, is_paced).await;
+        }
+        match self.merge_all_runs(&archive, BTreeSet::new()).await {
+            // The number of runs must not grow while erasure waits for space.
+            result @ Err(MaintenanceError::DiskFull(_)) if self.get_archive_state() == archive => {
+                self.merge_newest_runs(&archive, is_paced).await.and(result)
+            }
+            result => result,
+        }
+    }
+
+    /// Merges as many of the runs that are due by their size as the disk has space for.
+    async fn merge_newest_runs(&self, archive: &ArchiveState, is_paced: bool) -> Result<()> {
+        let reserve_space = |run_count: usize| {
+            let byte_count = archive.runs.iter().rev().take(run_count).map(|run| run.byte_count).sum();
+            Some((run_count, self.reserve_disk_bytes(byte_count, OutputKind::OptionalRun).ok()?))
+        };
+        let due_count = choose_merged_count(&archive.runs).unwrap_or(0);
+        let Some((run_count, reservation)) = (2..=due_count).rev().find_map(reserve_space) else {
             return Ok(());
         };
-        let writer = RunWriter::begin_run(self, &archive, replaced_count, BTreeSet::new()).await?;
+        let paced_time =
+            if is_paced { self.get_archive_interval() / PACED_TIME_DIVISOR } else { Duration::ZERO };
+        let paced_until = Instant::now() + paced_time;
+        let writer =
+            RunWriter::begin_run(self, archive, run_count, BTreeSet::new(), Some(reservation)).await?;
         self.merge_runs(writer, paced_until).await
     }
 
     /// Merges all runs of `archive` without the streams that the tables with `lost_keys` may have.
-    pub(super) async fn merge_remaining_tables(
+    pub(super) async fn merge_all_runs(
         &self,
         archive: &ArchiveState,
         lost_keys: BTreeSet<ObjectKey>,
     ) -> Result<()> {
-        let writer = RunWriter::begin_run(self, archive, archive.runs.len(), lost_keys).await?;
+        let reservation = self.reserve_disk_bytes(estimate_merged_bytes(archive), OutputKind::Table)?;
+        let writer =
+            RunWriter::begin_run(self, archive, archive.runs.len(), lost_keys, Some(reservation)).await?;
         self.merge_runs(writer, Instant::now()).await
     }
 

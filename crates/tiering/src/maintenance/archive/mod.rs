@@ -27,6 +27,7 @@ pub(super) use self::restore::RestoreArchiver;
 use self::run_writer::RunWriter;
 use self::scanner::RecordScanner;
 use super::{GroupTask, MaintenanceError, Result};
+use crate::disk_space::OutputKind;
 use crate::{TieringHost, WriteAccess};
 
 const PASSES_PER_DELAY: u32 = 4;
@@ -174,22 +175,30 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             max_record_bytes: MAX_VALUE_BYTES,
             is_preview: true,
         };
-        if !self.has_idle_stream(policy).await? {
+        if self.lacks_space_for_run() || !self.has_idle_stream(policy).await? {
             return Ok(());
         }
         policy.is_preview = false;
-        let mut writer = RunWriter::begin_run(self, &self.get_archive_state(), 0, BTreeSet::new()).await?;
+        let mut writer =
+            RunWriter::begin_run(self, &self.get_archive_state(), 0, BTreeSet::new(), None).await?;
         let mut previous_name = None;
         loop {
             let records;
             (records, previous_name) = self.select_streams(policy, previous_name).await?;
-            writer.add_records(records).await?;
-            if previous_name.is_none() {
+            let has_ended_table = writer.add_records(records).await?;
+            if previous_name.is_none() || (has_ended_table && self.lacks_space_for_run()) {
                 break;
             }
         }
         let (run, _archive_lock) = writer.commit_run().await?;
         self.evict_run(run, required_access).await
+    }
+
+    /// Returns whether a further table could stop appends, on a disk that holds the bucket.
+    fn lacks_space_for_run(&self) -> bool {
+        self.context
+            .disk_space
+            .is_below(self.context.config.archive.table_bytes as u64, OutputKind::OptionalRun)
     }
 
     async fn has_idle_stream(&self, policy: SelectionPolicy) -> Result<bool> {

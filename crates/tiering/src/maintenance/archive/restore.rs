@@ -42,7 +42,7 @@ impl<'a, Host: TieringHost> RestoreArchiver<'a, Host> {
         }
         match Box::pin(self.run_pass()).await {
             // A later pass deletes the replaced tables.
-            Ok(()) | Err(MaintenanceError::DeletionSuspended) => Ok(true),
+            Ok(()) | Err(MaintenanceError::DeletionSuspended | MaintenanceError::DiskFull(_)) => Ok(true),
             Err(error) => Err(error),
         }
     }

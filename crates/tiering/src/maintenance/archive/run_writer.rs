@@ -13,6 +13,7 @@ use tokio::sync::SemaphorePermit;
 
 use super::scanner::RecordScanner;
 use crate::TieringHost;
+use crate::disk_space::{DiskReservation, OutputKind};
 use crate::maintenance::memory::StageReservation;
 use crate::maintenance::{GroupTask, MaintenanceError, Result};
 use crate::transfer::UploadClass;
@@ -36,6 +37,8 @@ pub(super) struct RunWriter<'a, Host> {
     table: TableWriter,
     /// Held from a table's first record to its upload. Every rewrite reserves its input first.
     table_memory: Option<StageReservation>,
+    /// For the remaining tables of a merge.
+    disk_reservation: Option<DiskReservation<'a>>,
 }
 
 impl<'a, Host: TieringHost> RunWriter<'a, Host> {
@@ -45,6 +48,7 @@ impl<'a, Host: TieringHost> RunWriter<'a, Host> {
         planned_state: &ArchiveState,
         replaced_count: usize,
         lost_keys: BTreeSet<ObjectKey>,
+        disk_reservation: Option<DiskReservation<'a>>,
     ) -> Result<Self> {
         let run_id = planned_state.last_run_id + 1;
         task.commit_archive_command(ArchiveCommand::BeginRun(run_id)).await?;
@@ -61,6 +65,7 @@ impl<'a, Host: TieringHost> RunWriter<'a, Host> {
             lost_keys,
             table: TableWriter::new(task.context.config.archive.layout),
             table_memory: None,
+            disk_reservation,
         })
     }
 
@@ -123,8 +128,16 @@ impl<'a, Host: TieringHost> RunWriter<'a, Host> {
             return Ok(());
         };
         let (run_id, byte_count) = (self.run.run_id, encoded.bytes.len() as u64);
+        self.disk_reservation.iter_mut().for_each(|reservation| reservation.release_bytes(byte_count));
+        let table_reservation = self.task.reserve_disk_bytes(byte_count, OutputKind::Table);
+        if table_reservation.is_err() {
+            // This abandons the run, so that its tables are deleted.
+            self.task.commit_archive_command(ArchiveCommand::BeginRun(run_id + 1)).await?;
+        }
+        let table_reservation = table_reservation?;
         let live_key =
             context.upload_bytes(host, led_group, &encoded.bytes, UploadClass::Unpaced, || false).await?;
+        drop(table_reservation);
         context.verify_bucket(host, led_group.group, byte_count).await?;
         let table = TableDescriptor { key: live_key.key, byte_count };
         let result = self.task.commit_archive_command(ArchiveCommand::AddTable(run_id, table)).await;
