@@ -5,6 +5,8 @@ use tailwater_replication::DiskLimits;
 use tailwater_storage::RowUsage;
 use tailwater_tiering::DiskMargins;
 
+use crate::local_node::LocalNode;
+
 /// All writes are refused below the reserve divided by this.
 const EXHAUSTED_RESERVE_DIVISOR: u64 = 4;
 /// Exceeds one table of the row store's compaction.
@@ -23,20 +25,19 @@ pub(crate) struct DiskSpace {
     pub upload_reserve_bytes: u64,
 }
 
-impl Default for DiskSpace {
-    /// Imposes no limit.
-    fn default() -> Self {
+impl DiskSpace {
+    /// Measures the disk before the workers start, because their peers can send a backlog at once. Blocks on disk.
+    pub fn measure_at_start(node: &LocalNode) -> Self {
         Self {
-            available_bytes: u64::MAX,
-            reserved_bytes: 0,
-            rows: RowUsage::default(),
+            // The periodic measurement reports an error.
+            available_bytes: node.environment.disk.get_available_bytes().unwrap_or(0),
+            reserved_bytes: node.config.get_budgets().reserved_disk_bytes,
+            rows: node.environment.rows.get_usage(),
             hot_file_bytes: 0,
             upload_reserve_bytes: 0,
         }
     }
-}
 
-impl DiskSpace {
     /// Returns the free space below which the node refuses appends and creations.
     pub fn get_append_limit_bytes(&self) -> u64 {
         self.reserved_bytes + self.rows.merge_reserve_bytes + self.upload_reserve_bytes

@@ -61,6 +61,7 @@ async fn maintain_disk(node: &LocalNode, shared: &Shared, is_store_local: bool) 
     let reserved_bytes = node.config.get_budgets().reserved_disk_bytes;
     let mut was_full = false;
     loop {
+        shared.wal.queue.set_min_available_bytes(shared.disk_space.lock().get_append_limit_bytes());
         let (queue, disk) = (shared.wal.queue.clone(), node.environment.disk.clone());
         // Commits are slower without prepared files, so this must not queue behind uploads.
         let check_disk = move || queue.maintain_files().and_then(|()| disk.get_available_bytes());

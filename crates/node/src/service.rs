@@ -11,6 +11,7 @@ use tokio::sync::mpsc::{Receiver, UnboundedReceiver, channel, unbounded_channel}
 
 use crate::cluster::INBOX_LENGTH;
 use crate::cluster::service::send_presence;
+use crate::disk_space::DiskSpace;
 use crate::jobs::run_jobs;
 use crate::local_node::LocalNode;
 use crate::maintenance::run_maintenance;
@@ -59,7 +60,7 @@ pub(crate) fn create_shared_state(
     let shared = Arc::new(Shared {
         tiering: create_tiering_context(node, descriptor, store.clone()),
         checkpoints: CheckpointState::default(),
-        disk_space: Default::default(),
+        disk_space: DiskSpace::measure_at_start(node).into(),
         active_runs: Default::default(),
         disk_health: Default::default(),
         is_cut_off_from_store: Arc::default(),

@@ -149,6 +149,7 @@ impl Shard {
     /// The owner reads the WAL's next sequence number before this call: once the checkpoint
     /// has committed, recovery may start there.
     pub fn begin_checkpoint(&mut self) {
+        self.context.memory.begin_checkpoint();
         assert!(self.checkpoint.captured_groups.is_empty(), "the previous checkpoint is not finished");
         self.context.output.note_checkpoint_start();
         let changed_groups = self.groups.iter().filter(|group| group.checkpoint.is_changed);
@@ -194,6 +195,7 @@ impl Shard {
 
     /// Reports that everything captured is durable and visible to row loads and stored reads.
     pub fn finish_checkpoint(&mut self) {
+        self.context.memory.finish_checkpoint();
         for captured in std::mem::take(&mut self.checkpoint.captured_groups) {
             let group = self.groups.get_mut(captured.group).expect("groups are never dropped");
             group.checkpoint.previous_index = group.checkpoint.index.min(captured.applied_index);

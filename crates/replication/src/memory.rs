@@ -32,6 +32,10 @@ pub(crate) struct MemoryPressure {
     is_backlogged: bool,
     /// Size of the entries that followers have accepted since the last flush, which checks the budgets.
     received_entry_bytes: usize,
+    /// Size of the entries that followers have accepted since the last checkpoint began, and of the earlier ones
+    /// that it has yet to save.
+    uncaptured_entry_bytes: usize,
+    captured_entry_bytes: usize,
     /// Whether committed entries wait because of [`Context::get_apply_limit_bytes`].
     is_apply_paused: bool,
     /// The estimated size of the entries that wait for row loads or for slow followers.
@@ -54,6 +58,14 @@ impl MemoryPressure {
     /// Makes [`Shard::check_memory`] resume all groups once a checkpoint has freed memory.
     pub(crate) fn pause_apply(&mut self) {
         self.is_apply_paused = true;
+    }
+
+    pub(crate) fn begin_checkpoint(&mut self) {
+        self.captured_entry_bytes = std::mem::take(&mut self.uncaptured_entry_bytes);
+    }
+
+    pub(crate) fn finish_checkpoint(&mut self) {
+        self.captured_entry_bytes = 0;
     }
 
     /// Changes one replica's part of `unapplied_bytes`.
@@ -98,6 +110,7 @@ impl Context {
             }
             flush.charge_entry(byte_count);
             self.memory.received_entry_bytes += byte_count;
+            self.memory.uncaptured_entry_bytes += byte_count;
         }
         entries.len()
     }
@@ -106,14 +119,14 @@ impl Context {
     /// Entries that add no data always fit, because only they can free space.
     pub(crate) fn count_storable_entries(&mut self, entries: &[Entry], committed_count: u64) -> usize {
         let DiskLimits { backlog_bytes, new_entry_bytes } = self.condition.disk_limits;
-        let unsaved_bytes = self.machines.get_unsaved_bytes();
-        // Every shard may do the same. But only further entries can commit the unapplied ones, so those count once.
-        let mut byte_count = (unsaved_bytes + self.memory.received_entry_bytes) * self.config.shard_count
-            + self.memory.unapplied_bytes;
+        let accepted_bytes = self.memory.captured_entry_bytes + self.memory.uncaptured_entry_bytes;
+        let unsaved_bytes = self.machines.get_unsaved_bytes().max(accepted_bytes);
+        // Every shard may hold as much. The entry itself counts once, or many shards would never admit a large one.
+        let mut byte_count = unsaved_bytes * self.config.shard_count + self.memory.unapplied_bytes;
         for (index, entry) in entries.iter().enumerate() {
-            byte_count += get_entry_bytes(entry);
+            let entry_bytes = get_entry_bytes(entry);
             let limit_bytes = if (index as u64) < committed_count { backlog_bytes } else { new_entry_bytes };
-            if ENTRY_DISK_COPY_COUNT * byte_count as u64 > limit_bytes
+            if ENTRY_DISK_COPY_COUNT * (byte_count + entry_bytes) as u64 > limit_bytes
                 && decode_stream_command(entry).is_some_and(|command| command.operation.adds_data())
             {
                 if unsaved_bytes > 0 {
@@ -121,6 +134,7 @@ impl Context {
                 }
                 return index;
             }
+            byte_count += entry_bytes * self.config.shard_count;
         }
         entries.len()
     }

@@ -357,6 +357,11 @@ fn end_the_ownership_probe_of_a_coordinator_with_its_term() {
 }
 
 #[test]
+fn recover_on_finite_disks() {
+    assert_seeds_pass("finite-disks", 0..12);
+}
+
+#[test]
 fn drain_after_store_stall() {
     assert_seeds_pass("short-store-stall", 0..1);
 }

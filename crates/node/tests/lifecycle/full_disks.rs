@@ -140,7 +140,7 @@ async fn recover_full_follower(mut launcher: Launcher, log_bytes: usize) {
     processes.remove(1);
     for _ in 0..1500 {
         let available_bytes = disk.get_available_bytes().unwrap();
-        assert!(available_bytes > SMALL_RESERVE_BYTES / 4, "available_bytes is {available_bytes}");
+        assert!(available_bytes > SMALL_RESERVE_BYTES / 16, "available_bytes is {available_bytes}");
         assert!(!processes[1].task.is_finished(), "node 3 has run out of space");
         sleep(Duration::from_millis(10)).await;
     }

@@ -85,6 +85,8 @@ struct PoolState {
     has_committed: bool,
     /// Files acquired by the writer since the last maintenance call.
     acquired_count: usize,
+    /// See [`super::WalQueue::set_min_available_bytes`].
+    min_available_bytes: u64,
     window_call_count: u32,
     window_minimum_spare_count: usize,
 }
@@ -145,8 +147,7 @@ impl FilePool {
         drop(state);
         let name = match spare_name {
             Some(name) => name,
-            None if frame_bytes <= self.file_bytes => self.create_file(self.file_bytes, false)?,
-            None => self.create_file(frame_bytes.next_power_of_two(), false)?,
+            None => self.create_file(frame_bytes.next_multiple_of(self.file_bytes), false)?,
         };
         Ok((name, self.disk.open_direct_file(&name.get_path())?))
     }
@@ -181,11 +182,29 @@ impl FilePool {
         self.state.lock().files.live.iter().map(|(name, _)| name.length as u64).sum()
     }
 
-    pub fn maintain_files(&self) -> io::Result<()> {
+    pub fn set_min_available_bytes(&self, byte_count: u64) {
+        self.state.lock().min_available_bytes = byte_count;
+    }
+
+    /// Returns whether the writer should leave its file, which is oversized on a low disk.
+    pub fn maintain_files(&self) -> io::Result<bool> {
+        let available_bytes = self.disk.get_available_bytes()?;
         let mut state = self.state.lock();
-        let removable = state.take_removable_files();
+        let mut removable = state.take_removable_files();
+        let spare_bytes = available_bytes.checked_sub(state.min_available_bytes);
+        let is_oversized = |name: &FileName| name.length > self.file_bytes;
+        let needs_new_file =
+            spare_bytes.is_none() && state.files.live.back().is_some_and(|(name, _)| is_oversized(name));
+        if spare_bytes.is_none() {
+            let spare = &mut state.files.spare;
+            removable.extend(spare.extract_if(.., |name| is_oversized(name)));
+            removable.extend(spare.drain(spare.len().min(1)..));
+        }
         let spare_target = (2 * std::mem::take(&mut state.acquired_count)).clamp(1, MAX_SPARE_TARGET);
-        let missing_count = spare_target.saturating_sub(state.files.spare.len());
+        let fitting_count =
+            (spare_bytes.unwrap_or(0) / self.file_bytes as u64).min(MAX_SPARE_TARGET as u64) as usize;
+        let missing_count = (spare_target.saturating_sub(state.files.spare.len()))
+            .min(fitting_count.max(state.files.spare.is_empty().into()));
         drop(state);
         for name in &removable {
             self.disk.remove_file(&name.get_path())?;
@@ -201,7 +220,7 @@ impl FilePool {
                 Err(error) => return Err(error),
             }
         }
-        Ok(())
+        Ok(needs_new_file)
     }
 
     /// Creates a file, beside an empty flag file until it has its full length. A rename would look like an external

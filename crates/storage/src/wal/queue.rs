@@ -123,7 +123,15 @@ impl WalQueue {
     ///
     /// Without it the WAL stays correct, but commits are slower while it grows, and it never shrinks.
     pub fn maintain_files(&self) -> io::Result<()> {
-        self.shared.files.maintain_files()
+        if self.shared.files.maintain_files()? {
+            self.shared.needs_new_file.store(true, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    /// Makes [`Self::maintain_files`] keep one spare file at most, where more would leave less than `byte_count` free.
+    pub fn set_min_available_bytes(&self, byte_count: u64) {
+        self.shared.files.set_min_available_bytes(byte_count);
     }
 
     /// Makes the next batch start a fresh file. All older files are then removed, not recycled, as soon

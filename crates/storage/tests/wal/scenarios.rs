@@ -247,6 +247,22 @@ fn retain_evidence_of_corruption_when_the_first_new_commit_is_torn() {
 }
 
 #[test]
+fn shrink_to_two_small_files_on_a_low_disk() {
+    let mut machine = Machine::default();
+    let mut run = machine.start_run();
+    run.queue.set_min_available_bytes(u64::MAX);
+    for byte_count in [FILE_BYTES / 2, FILE_BYTES / 2, FILE_BYTES / 2, 4 * FILE_BYTES] {
+        run.commit_batch(&vec![1; byte_count]);
+    }
+    run.queue.maintain_files().unwrap();
+    let batch = run.commit_batch(b"replayed");
+    machine.write_checkpoint(&run, batch.0);
+    run.queue.maintain_files().unwrap();
+    assert_eq!(machine.disk.get_used_bytes(), 2 * FILE_BYTES as u64);
+    assert_eq!(machine.start_run().replayed, [batch]);
+}
+
+#[test]
 fn remove_a_corrupt_spare_file_when_the_marker_verifies_the_log() {
     let mut machine = Machine::default();
     let mut run = machine.start_run();

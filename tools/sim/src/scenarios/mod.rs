@@ -9,6 +9,7 @@ mod duplicate;
 mod fan_out;
 mod feeds;
 mod file_copies;
+mod finite_disks;
 mod forced_recovery;
 mod forks;
 mod large_cluster;
@@ -62,6 +63,7 @@ pub const SCENARIOS: &[Scenario] = &[
         name: "short-store-stall",
         run: || store_stall::run_store_stall(Duration::from_secs(60)).boxed_local(),
     },
+    Scenario { name: "finite-disks", run: || finite_disks::run_finite_disks().boxed_local() },
     Scenario { name: "slow-store", run: || slow_store::run_slow_store().boxed_local() },
     Scenario { name: "slow-decoding", run: || slow_decoding::run_slow_decoding().boxed_local() },
     Scenario { name: "membership", run: || membership::run_membership().boxed_local() },
