@@ -12,8 +12,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
-use crate::restore::enable_frequent_erasure;
-use crate::store_binding::{connect_faulty_store, get_bucket_bytes};
+use crate::restore::{copy_objects, enable_frequent_erasure};
+use crate::store_binding::connect_faulty_store;
 use crate::{build_name, check_streams, create_streams};
 
 /// Their rows are much larger than a WAL file, whose creation lowers the free space for a moment.
@@ -176,9 +176,11 @@ async fn charge_bucket_to_disk(
     free_bytes: u64,
     is_finished: impl AsyncFn() -> bool,
 ) -> u64 {
-    let (capacity_bytes, mut min_bytes) = (get_bucket_bytes(launcher).await + free_bytes, free_bytes);
+    let get_bucket_bytes =
+        async || copy_objects(launcher, 0).await.values().map(|bytes| bytes.len() as u64).sum::<u64>();
+    let (capacity_bytes, mut min_bytes) = (get_bucket_bytes().await + free_bytes, free_bytes);
     while !is_finished().await {
-        let available_bytes = capacity_bytes.saturating_sub(get_bucket_bytes(launcher).await);
+        let available_bytes = capacity_bytes.saturating_sub(get_bucket_bytes().await);
         machine.disk.set_capacity(machine.disk.get_used_bytes() + available_bytes);
         min_bytes = min_bytes.min(available_bytes);
         sleep(Duration::from_millis(10)).await;
@@ -227,15 +229,17 @@ fn keep_space_for_uploads_to_disk_that_holds_the_bucket() {
         let machine = Machine::default();
         let process = start_node_with_local_bucket(&mut launcher, &machine).await;
         create_streams(&process, 0..1).await;
-        machine.disk.set_capacity(machine.disk.get_used_bytes() + 3 * SMALL_RESERVE_BYTES);
-        for seed in 0.. {
-            if is_write_refused(&process, 0, build_append(generate_bytes(seed, 64 << 10))).await {
-                break;
-            }
-            sleep(Duration::from_millis(200)).await;
+        machine.disk.set_capacity(machine.disk.get_used_bytes() + 6 * SMALL_RESERVE_BYTES);
+        let mut seed = 0;
+        while !is_write_refused(&process, 0, build_append(generate_bytes(seed, 256 << 10))).await {
+            seed += 1;
+            sleep(Duration::from_millis(500)).await;
+            let available_bytes = machine.disk.get_available_bytes().unwrap();
+            let untiered_bytes = process.node.get_stats().await.store.untiered_bytes;
+            assert!(
+                available_bytes > untiered_bytes,
+                "{untiered_bytes} bytes do not fit in {available_bytes}"
+            );
         }
-        let available_bytes = machine.disk.get_available_bytes().unwrap();
-        let untiered_bytes = process.node.get_stats().await.store.untiered_bytes;
-        assert!(available_bytes > untiered_bytes, "{untiered_bytes} bytes do not fit in {available_bytes}");
     });
 }

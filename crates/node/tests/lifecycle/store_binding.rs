@@ -490,7 +490,7 @@ async fn upload_stream_pairs(processes: &[Process], stream_bytes: usize) -> Vec<
     second_names
 }
 
-pub async fn get_bucket_bytes(launcher: &Launcher) -> u64 {
+async fn get_bucket_bytes(launcher: &Launcher) -> u64 {
     let listing = launcher.object_store.list(None).map(Result::unwrap).collect::<Vec<_>>().await;
     let objects = listing.iter().filter(|object| parse_object_path(&object.location).is_some());
     objects.map(|object| object.size).sum()

@@ -182,6 +182,7 @@ async fn repeat_deltas_that_do_not_fit_together_only_once() {
     };
     save_groups(&replicas.receiver, &replicas.model);
     save_groups(&replicas.source, &replicas.model);
+    replicas.save_on_source(0);
     replicas.change_rows(0..400);
     save_groups(&replicas.source, &replicas.model);
     let config = SnapshotConfig { delta_budget_bytes: 80_000, ..build_snapshot_config() };

@@ -350,6 +350,10 @@ async fn refuse_snapshot_on_a_nearly_full_disk() {
 
 /// Returns a source with two groups of 1 MB, and a receiver with `free_bytes` beyond its reserve.
 fn connect_to_small_disk(free_bytes: u64) -> (Network, Storage, Arc<ReplicaStore>) {
+    connect_to_small_disk_with(free_bytes, build_config())
+}
+
+fn connect_to_small_disk_with(free_bytes: u64, config: StoreConfig) -> (Network, Storage, Arc<ReplicaStore>) {
     let (source, storage) = (Storage::default().open(build_config()), Storage::default());
     for group in [GroupId(0), GroupId(1)] {
         let mut model = GroupModel::default();
@@ -358,7 +362,7 @@ fn connect_to_small_disk(free_bytes: u64) -> (Network, Storage, Arc<ReplicaStore
             write_groups(&source, vec![model.take_checkpoint(group)], 0);
         }
     }
-    let receiver = storage.open(StoreConfig { min_available_bytes: 2_000_000, ..build_config() });
+    let receiver = storage.open(StoreConfig { min_available_bytes: 2_000_000, ..config });
     storage.disk.set_capacity(1_000_000 + free_bytes);
     let network = Network::connect([&source, &receiver], build_snapshot_config(), |_, payload| Some(payload));
     (network, storage, receiver)
@@ -411,7 +415,8 @@ async fn replace_one_of_two_replicas_whose_snapshots_do_not_fit_together() {
 
 #[tokio::test(start_paused = true)]
 async fn free_discarded_snapshot_without_copying_other_fragments() {
-    let (network, storage, receiver) = connect_to_small_disk(900_000);
+    let config = StoreConfig { hot_file_bytes: 64 << 20, ..build_config() };
+    let (network, storage, receiver) = connect_to_small_disk_with(900_000, config);
     create_replicas(&receiver, 300_000);
     let used_bytes = storage.disk.get_used_bytes();
     network.receiver.fetch_snapshot(SOURCE, GROUP).await.unwrap_err();

@@ -144,7 +144,7 @@ fn write_salvage(disk: &LocalDisk, directory: &Path) -> anyhow::Result<()> {
     let source = LsmRowStore::open(root.join("rows"), config)?.snapshot();
     let target = LsmRowStore::open(directory.join("rows"), config)?;
     let discarded_groups = salvage_replicas(disk, &*source, &target, read_wall_clock())?;
-    copy_wal(disk, &directory.join("wal"))?;
+    copy_wal(root, &directory.join("wal"), disk.get_available_bytes()?)?;
     // No later run writes to an existing hot file.
     duplicate_files(&root.join("hot"), &directory.join("hot"), |source, target| {
         fs::hard_link(source, target)
@@ -159,16 +159,18 @@ fn write_salvage(disk: &LocalDisk, directory: &Path) -> anyhow::Result<()> {
 pub(crate) fn quarantine_wal(disk: &LocalDisk) -> io::Result<()> {
     let directory = format!("{QUARANTINE_DIRECTORY}/wal-{}", read_wall_clock().0);
     disk.create_directory(QUARANTINE_DIRECTORY)?;
-    copy_wal(disk, &disk.get_root().join(&directory))?;
+    copy_wal(disk.get_root(), &disk.get_root().join(&directory), disk.get_available_bytes()?)?;
     tracing::warn!(directory, "copied the damaged WAL into quarantine");
     disk.sync_directory(QUARANTINE_DIRECTORY)
 }
 
 /// A bad sector or a full disk prevents a copy. A link is then enough, because the WAL recycles only the files that it
 /// has replayed completely.
-fn copy_wal(disk: &LocalDisk, target_directory: &Path) -> io::Result<()> {
-    duplicate_files(&disk.get_root().join("wal"), target_directory, |source, target| {
-        if disk.get_available_bytes()? < fs::metadata(source)?.len() + MIN_AVAILABLE_BYTES {
+fn copy_wal(root: &Path, target_directory: &Path, available_bytes: u64) -> io::Result<()> {
+    let sizes = fs::read_dir(root.join("wal"))?.map(|entry| Ok(entry?.metadata()?.len()));
+    let has_space = sizes.sum::<io::Result<u64>>()? + MIN_AVAILABLE_BYTES <= available_bytes;
+    duplicate_files(&root.join("wal"), target_directory, |source, target| {
+        if !has_space {
             return fs::hard_link(source, target);
         }
         (fs::copy(source, target).and_then(|_| File::open(target)?.sync_all())).or_else(|_| {
@@ -204,5 +206,25 @@ fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn link_wal_whose_copy_leaves_no_space_for_a_checkpoint() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path();
+        fs::create_dir(root.join("wal")).unwrap();
+        fs::write(root.join("wal/file"), [0; 100]).unwrap();
+        for (available_bytes, expected_link_count) in [(u64::MAX, 1), (100, 2)] {
+            let target_directory = root.join(available_bytes.to_string());
+            copy_wal(root, &target_directory, available_bytes).unwrap();
+            assert_eq!(fs::metadata(target_directory.join("file")).unwrap().nlink(), expected_link_count);
+        }
     }
 }
