@@ -94,6 +94,9 @@ fn refuse_deletions_before_they_exhaust_the_disk() {
         let (machines, processes) = launcher.create_cluster().await;
         create_streams(&processes[0], 0..STREAM_COUNT).await;
         sleep(Duration::from_secs(20)).await;
+        // The nodes remove their spare WAL files, which would add to the free space below.
+        machines.iter().for_each(|Machine { disk, .. }| disk.set_capacity(disk.get_used_bytes() + (1 << 20)));
+        sleep(Duration::from_secs(1)).await;
         for (row_share_percent, expects_refusal) in [(90, true), (1000, false)] {
             for Machine { disk, rows, .. } in &machines {
                 disk.set_capacity(
@@ -135,7 +138,8 @@ async fn recover_full_follower(mut launcher: Launcher, log_bytes: usize) {
         router.submit_write(build_name(index % 16), build_append(data)).await.unwrap();
         sleep(Duration::from_millis(20)).await;
     }
-    assert!(processes[2].node.get_stats().await.is_disk_full);
+    let untiered_bytes = processes[2].node.get_stats().await.store.untiered_bytes;
+    assert!(untiered_bytes < SMALL_RESERVE_BYTES / 2, "node 3 has taken {untiered_bytes} bytes");
 
     processes.remove(1);
     for _ in 0..1500 {
