@@ -54,7 +54,53 @@ working on a disk that a local bucket has filled.
 A node that rebuilt on too small a disk fetched each missing replica until the disk was full, discarded it, and started again at the leader's next heartbeat. Sixteen copies shared the free space, so all could fail although each would fit.
 
 A copy that has filled the disk is now repeated alone. If it fails again, it waits until the usable space has grown by a sixteenth, or for a minute plus 30 times its duration. Sending each replica's size first would avoid even
-the first two attempts, but the source does not know the size of one group's rows. Snapshots of existing replicas are exempt, because they can free space.
+the first two attempts, but the source does not know the size of one group's rows.
+
+Snapshots of existing replicas were exempt at first, because they can free space, and so [had the same livelock](bugs/concurrent-snapshots-never-fit.md).
+They now take turns too, but wait only for 2 s plus four times their duration, because the source's next upload can make them small.
+Deltas that exhaust their shared memory also take turns: eight deltas of which one fits took 10.3 times one delta's bytes, instead of 19.5.
+
+## Dividing the reserve
+
+A full follower that a quorum needed [took all entries of its leaders](bugs/full-follower-fills-its-disk-for-good.md). It recovers only if it can write
+its next checkpoint, and stage a snapshot in which its fragments are uploaded. So every other writer stops above the space for those two.
+
+| Writer | Leaves, of the reserve |
+|---|---|
+| A snapshot that can wait, and spare WAL files but one | All |
+| Committed entries, and a snapshot that a quorum needs or that frees some fragments | The size of the untiered bytes, but from 1/16 to 3/8 |
+| Entries that are not committed | 1/16 |
+| A snapshot or a copy of fragments that frees its own size | 1/32 |
+| Entries that add no data, and checkpoints | Nothing |
+
+An entry counts three times until a checkpoint has saved it: in the WAL, in the saved Raft state and in a hot file. Snapshots also leave space for the
+unsaved stream bytes, and for the rows that their installation writes.
+
+| Option | Verdict |
+|---|---|
+| One floor of 3/8 for all entries | Not built. A follower whose disk another program has filled could not take a backlog of a few bytes, so a crash would stop reads |
+| No floor for uncommitted entries | Not built. A follower that cannot hear the third voter takes all new entries, although its leader does not need it |
+| Count the entries that a follower has taken since its disk filled | Not built. The count needs a rule for forgetting uploaded bytes. The untiered bytes are that count |
+| Take the unsaved size from the shard's memory budgets | Failed in the simulator: they omit entries that wait for a commit or a batch |
+| Copy the live fragments out of a file that a discarded snapshot has left sparse | Needs space, and skips a file that is half live. On a low disk, a snapshot of several pages now gets files of its own |
+
+The simulator's scenario `finite-disks` has a reserve of 1 MiB, and disks that keep their sizes through an outage of the store, a crash and the recovery. With the
+floors alone, 1 of the first 12 seeds failed, then 1 of 100, then 2 of 300. It found these causes, and 300 of 300 seeds pass without them:
+
+- A restarted node took a backlog before its first measurement of the disk.
+- Each shard took the node's whole allowance in one message.
+- A large frame got a WAL file of up to twice its size, which stayed in use. Spare files stayed for up to a minute, and kept the node full.
+
+## A bucket on the node's disk
+
+| Output | Leaves free |
+|---|---|
+| A new run of the archive, or a merge by size | The limit for appends. A new run ends early, and a merge takes fewer runs |
+| Any table, as of a merge that erases names | Half of the reserve, so that deletions continue while the replaced tables stay |
+| A rewritten, repaired or restored object | [Up to 40 MiB](erasure-plans.md#rules-in-detail) |
+| An upload | Nothing. Appends stop while all untiered bytes still fit, in addition to the reserve |
+
+A merge reserves its whole output first. One that loses that space is abandoned, and its tables are deleted after `tiering.gc_grace`.
 
 ## Placement
 
@@ -77,6 +123,10 @@ Nodes report the size of their rows, and the size at which the rows alone would 
 
 ## What remains
 
+- A backlog or a snapshot that does not fit stops a group that needs this follower, until space is freed or the other voter returns. It also stops the appends
+  of the worker's groups that share its bit in the heartbeat.
+- A node that another program has left with less than 1/32 of its reserve waits for space.
+- The simulator's rows take no disk space.
 - Cells get their groups by node count, not by space.
 - The planner assumes replicas of equal size.
 - On a large store, a full merge can hide the growth from the forecast's five minutes.

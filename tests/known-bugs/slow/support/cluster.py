@@ -63,16 +63,10 @@ class FaultCluster(Cluster):
     def get_data_directory(self, node: int) -> Path:
         return self.get_volume(node) / "data"
 
-    def get_free_mib(self, node: int) -> int:
-        return shutil.disk_usage(self.get_volume(node)).free >> 20
-
     def mount_tmpfs(self, node: int, size_mib: int) -> None:
         self.get_volume(node).mkdir()
         run_shell(f"mount -t tmpfs -o size={size_mib}m tmpfs {self.get_volume(node)}")
         self.mounted_volumes.append(self.get_volume(node))
-
-    def resize_tmpfs(self, node: int, size_bytes: int) -> None:
-        run_shell(f"mount -o remount,size={size_bytes} {self.get_volume(node)}")
 
     def spawn_node(
         self, node: int, settings: Iterable[str], command_prefix: Sequence[str] = (), program: str = ""
