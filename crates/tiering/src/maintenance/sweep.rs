@@ -50,9 +50,11 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
         let orphan_count;
         (cursor.offset, orphan_count) = self.sweep_page(epoch, cursor.offset.as_ref()).await?;
-        // Only erasure and a restore write reference lists.
+        // Only erasure, a restore and a recovered group write reference lists.
         if cursor.offset.is_none()
-            && (self.get_header().removed_bytes > 0 || self.context.config.restore_source.is_some())
+            && (self.get_header().removed_bytes > 0
+                || self.context.config.restore_source.is_some()
+                || epoch > 0)
         {
             self.delete_older_lists().await?;
         }
