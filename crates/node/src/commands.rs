@@ -166,7 +166,8 @@ impl Node {
     /// remain. The tails go on ending after a cancellation. A node without a ready peer keeps them.
     pub async fn hand_over_tails(&self, deadline: Instant) {
         if let Some(running) = self.get_running() {
-            running.hand_over_tails(deadline).await;
+            // A hung worker answers no call.
+            _ = timeout_at(deadline, running.hand_over_tails(deadline)).await;
         }
     }
 

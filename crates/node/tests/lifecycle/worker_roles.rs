@@ -6,7 +6,7 @@ use std::time::Duration;
 use tailwater_node::{Budgets, MessageDispatcher, WorkerLayout};
 use tailwater_types::{DelayProbe, Message, NodeId, Operation, RunId, StreamName};
 use tokio::task::spawn_local;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::run_test;
 use crate::{check_streams, create_streams};
@@ -85,5 +85,16 @@ fn split_roles_in_cluster_of_nine_nodes_and_keep_total_budgets() {
         assert_eq!(list_role_budgets(split), list_role_budgets(symmetric).map(|bytes| 2 * bytes));
         assert_eq!(split.router_bytes + split.task_router_bytes, 2 * symmetric.router_bytes);
         assert_eq!(split.send_queue_bytes, symmetric.send_queue_bytes);
+    });
+}
+
+#[test]
+fn end_handover_of_tails_at_its_deadline_while_workers_hang() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(5)).await;
+        launcher.add_faults(|faults| faults.paused_nodes.extend([1]));
+        let handover = processes[0].node.hand_over_tails(Instant::now() + Duration::from_secs(8));
+        assert!(timeout(Duration::from_secs(9), handover).await.is_ok());
     });
 }
