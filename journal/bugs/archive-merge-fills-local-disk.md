@@ -1,7 +1,5 @@
 # A merge of the archive fills a disk that holds the bucket, and blocks deletions
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** Plain use of one node with the default bucket, `objects/`. Its archive tables exceed the reserve: 210 MiB here, or
@@ -23,4 +21,11 @@ smaller merges add up.
 
 This repeats [the same mistake of segments' merges](merges-fill-local-disk.md).
 
-**Test.** [`archive_merge_fills_local_disk.py`](../../tests/known-bugs/slow/archive_merge_fills_local_disk.py) is expected to fail. The bug showed in its one run at 58bd5afe: the free space fell from 158 to 1 MiB, and all 60 deletions got 503.
+**Fix** (67ce9013). A merge [reserves its whole output](../full-disks.md#a-bucket-on-the-nodes-disk) before it starts, and each table leaves half of the reserve. New runs, repaired
+objects and restored objects reserve space too. Uploads had the same mistake, so appends now stop while the untiered bytes still fit as objects.
+
+**Cost.** The names of deleted archived streams stay until twice the group's tables fit, and count in `tailwater_tiering_overdue_erasures_total`. Appends stop earlier by the untiered bytes.
+
+**Tests.** `delay_merge_of_archive_until_it_fits_on_disk_that_holds_the_bucket` in `crates/node/tests/lifecycle/full_disks.rs` fails without it, and
+`keep_space_for_uploads_to_disk_that_holds_the_bucket` covers uploads. In one run of the tester's script, the free space fell from 163 to 162 MiB, and the first deletion succeeded.
+No test covers the reservations of repairs and restores, or a merge that is abandoned.

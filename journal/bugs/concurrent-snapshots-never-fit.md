@@ -1,7 +1,5 @@
 # A returning node never catches up if its snapshots fit only one at a time
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** 12 groups of about 60 MiB of rows each. Node 3 has 175-200 MiB of `disk_headroom_bytes`. It returns after more than `storage.catch_up_window`, and needs full snapshots. The link has 400 Mbit/s. There is no load.
@@ -16,4 +14,9 @@
 
 **Elsewhere.** It needs 16 replicas to exceed the free space, so few groups or a few large ones. Deltas share `delta_budget_bytes` in the same way: 24 deltas with about 140 MB took 673 MB of transfers.
 
-**Test.** [`concurrent_snapshots_never_fit.py`](../../tests/known-bugs/slow/concurrent_snapshots_never_fit.py) is expected to fail. The bug showed in its one run at 58bd5afe: the node received 1,657 MiB, and installed nothing.
+**Fix** (4c8a8ec7). Every snapshot that has filled the disk is [repeated alone](../full-disks.md#copies-that-do-not-fit), and so is a delta that has exhausted the deltas' memory.
+
+**Cost.** The first, concurrent attempt is still discarded. A snapshot that does not fit alone is repeated after 2 s plus four times its duration.
+
+**Tests.** `replace_one_of_two_replicas_whose_snapshots_do_not_fit_together` and `repeat_deltas_that_do_not_fit_together_only_once` in `crates/replica-store/tests/store`
+fail without it. In one run of the tester's script, the node filled its headroom once, and was healthy after 21 s. The script also passed in one run just before the fix.

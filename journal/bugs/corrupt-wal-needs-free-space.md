@@ -1,9 +1,16 @@
-# A node with a corrupt WAL does not start on a full disk
+# A node with a corrupt WAL did not start on a full disk
 
-**Status: open.** No fix has been tried.
+**Found by** a developer (a model), by reading.
 
-**How it shows.** A node copies a WAL with a corrupt frame to `quarantine/` before it repairs itself. If its disk has no space for that copy, it does not start. The other voters keep serving.
+**How it showed.** A node copies a WAL with a corrupt frame to `quarantine/` before it repairs itself. Without space for that copy, it did not start.
 
-**Workaround.** Free that space, or replace the disk.
+**Cause.** Since 4fa549c5, a file whose copy fails is linked, so the node does start. But the copies went on until the disk was full, and took the space of the first checkpoint.
+With a WAL of about 100 MiB and 70 MiB free, a real node started with 10 MiB.
 
-**Test.** None.
+**Fix** (6aee5670). The files are linked unless their copies leave 512 MiB. The same node starts with 62 MiB.
+
+**Cost.** On such a disk, the quarantine keeps only the frames that were not replayed for certain, because the WAL recycles its other files.
+
+**What remains.** The checkpoint of the replayed frames needs its own space. With about 50 MiB of them and 20 MiB or less free, the node started, and its checkpoint waited for space.
+
+**Test.** `link_wal_whose_copy_leaves_no_space_for_a_checkpoint` in `crates/server/src/quarantine/mod.rs`.

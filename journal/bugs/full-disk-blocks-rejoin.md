@@ -15,3 +15,4 @@ disk. It counts as unhealthy while it lacks committed entries.
 
 **Seen once since.** At 1668b29, on a busy machine, the tester's script failed in one of eleven runs: the rebooted node was ready, but the first appends to 10 of 48 streams were refused.
 The script sends each append once, so the duration is unknown, as is the cause. No test shows this.
+One possible cause, by reading only: a node is ready once its replicas are verified, but leaders refuse appends until its next heartbeat clears their bits.

@@ -1,7 +1,5 @@
 # A follower at its disk limit fills its own disk, and never recovers
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** Default memory budget. In an outage of the store, node 3 reaches its disk limit and drops entries, while 345 MiB are appended. Then node 2 is killed for 15 s, or nodes 1 and 2 merely reach `storage.hot_budget`. All faults end. No other program uses the disk.
@@ -16,4 +14,12 @@
 
 **Elsewhere.** Each further leader adds its own log memory.
 
-**Test.** [`full_follower_fills_its_disk_for_good.py`](../../tests/known-bugs/slow/full_follower_fills_its_disk_for_good.py) is expected to fail. It passed in one run at 4966cee3. In both runs at 58bd5afe, the node was still behind after 80 s, with 92 and 5 MiB free. It covers the crash, not the hot budget.
+**Fix** (4c8a8ec7, 3485c438). Entries that add data, and snapshots, stop at [floors](../full-disks.md#dividing-the-reserve) that leave space for the next checkpoint
+and for the snapshots that free fragments. On a low disk, a large snapshot has its own hot files, and the WAL keeps one spare file.
+
+**Cost.** A follower compares each entry's size with a limit. With less free space than about half of its memory budget, a busy one drops entries until its next
+checkpoint. A group whose backlog does not fit waits for the other voter.
+
+**Tests.** `recover_full_follower_whose_missed_entries_do_not_fit` (`crates/node/tests/lifecycle/full_disks.rs`), the simulator's `finite-disks`,
+`leave_space_for_the_next_checkpoint`, `free_discarded_snapshot_without_copying_other_fragments` and `shrink_to_two_small_files_on_a_low_disk` fail without it.
+The tester's script passed in one run, with 140 MiB free at the end of the faults. It also passed in one run just before the fix, so that shows little.

@@ -20,3 +20,7 @@ Discarded snapshots left sparse hot files, which were copied without a check of 
 file is copied only if it fits, and a snapshot for a quorum leaves three eighths of the reserve. `copy_fragments_on_low_disk_only_if_they_fit` in
 `crates/replica-store/tests/store/maintenance.rs` fails without the first; only the script covers the second. That script failed in 7 of 9 runs, and passes 7 of 7.
 A snapshot that does not fit is still staged and discarded repeatedly.
+
+**Later** (4c8a8ec7). A snapshot for a quorum was refused at three eighths of the reserve even if nothing needed that space, and at the whole reserve if the disk was not yet full.
+It now leaves [as much as the node has untiered bytes](../full-disks.md#dividing-the-reserve), and one that does not fit is repeated alone, after a delay.
+`verify_rebooted_node_beside_follower_with_an_eighth_of_its_reserve` fails without that. A snapshot that does not fit at all still blocks its group, and the groups that share its bit.

@@ -1,7 +1,5 @@
 # The upgrade from 0.2 needs 8% of `rows/` as free space, not 35 MB
 
-**Status: open.** No fix has been tried.
-
 **Found by** an independent tester (a model), on real processes at 61ca79ea.
 
 **Trigger.** A node of release 0.2 with 3 million streams (490-600 MB of rows) gets SIGTERM, and starts with 0.3 and 45 MB free.
@@ -16,6 +14,10 @@
 
 **Elsewhere.** Release 0.1 has the same table format (not run).
 
-**Workaround.** Free a tenth of the size of `rows/`, plus 35 MB, before the upgrade. The manual now says so.
+**Fix** (b3d6e62a). A converted table has blocks of 8 KiB, each compressed if that saves a byte. The space of the largest table is checked before the manifest changes.
+A full disk during the conversion fails the start, and the next start continues.
 
-**Test.** [`upgrade_needs_more_free_space.py`](../../tests/known-bugs/slow/upgrade_needs_more_free_space.py) is expected to fail. The bug showed in one run at 61ca79ea, and in one of three at 58bd5afe. In the other two, `rows/` went from 627 to 576 MB, and from 595 to 610 MB. No commit is known to explain that: the only change of the row store adds parity.
+**Cost.** Until a merge rewrites them, a lookup in converted tables decompresses four times as much as in new ones. That was not measured.
+
+**Tests.** `convert_earlier_tables_without_growth` in `crates/storage/tests/row_store_formats.rs` fails without it, where a table grows by 23%.
+`refuse_conversion_without_space_and_keep_the_earlier_version` covers the check. In one run of the tester's script, `rows/` shrank from 621 to 544 MB, with 45 MB free.
