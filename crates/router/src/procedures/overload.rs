@@ -30,11 +30,11 @@ impl RouterHandle {
         }
     }
 
-    fn get_time(&self) -> Millis {
+    pub(super) fn get_time(&self) -> Millis {
         self.inspect_router(|router| router.requests.now)
     }
 
-    async fn sleep_until(&self, deadline: Millis) {
+    pub(super) async fn sleep_until(&self, deadline: Millis) {
         poll_fn(|context| {
             if self.get_time() >= deadline {
                 return Poll::Ready(());

@@ -6,15 +6,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use futures::future::{LocalBoxFuture, join_all};
+use futures::future::{LocalBoxFuture, OptionFuture, join_all};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tailwater_types::{
     Answer, ForkStep, GroupId, MAX_PENDING_TASK_COUNT, Operation, PendingTasks, Query, UnixMillis,
 };
 
 use crate::RouterHandle;
+use crate::config::Millis;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// Most groups in progress, for timers and for releases. A release that waits for an unavailable group holds a
@@ -22,6 +23,8 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_ACTIVE_GROUP_COUNT: usize = 128;
 /// Most searches of one pass for the releases of removed sources. Each scans a release queue.
 const MAX_CONCURRENT_SEARCH_COUNT: usize = 16;
+/// The interval between the raises of one source's pin fence, in which a refused pin can be repeated.
+const FENCE_DELAY: Millis = 2_000;
 /// Far longer than the interval between two passes.
 const LOOKBACK_MS: u64 = 60_000;
 /// A group's first pass, and then one in this many, reads the timer index from its start.
@@ -145,7 +148,19 @@ async fn check_timers(router: RouterHandle, group: GroupId, lookback_ms: u64) ->
 /// Unpins the queued releases page by page, and drops the prefix that succeeded from the queue.
 async fn release_pins(router: RouterHandle, group: GroupId) {
     while let Ok(Answer::Releases(releases)) = router.submit_query(group, Query::ListReleases).await {
-        let unpins = releases.iter().map(|(_, release)| router.unpin_ancestors(release.clone()));
+        // A delay would let a long queue fall behind, and a full page already shares its raises.
+        let delay = if releases.len() < MAX_PENDING_TASK_COUNT { FENCE_DELAY } else { 0 };
+        let mut fences = FxHashMap::default();
+        let unpins = releases.iter().map(|(_, release)| {
+            let fence = release.raises_fence.then(|| {
+                let entry = fences.entry((&release.source.name, release.source.stream_id));
+                entry.or_insert_with(|| router.fence_late_pins(release, delay).shared()).clone()
+            });
+            async {
+                OptionFuture::from(fence).await.transpose()?;
+                router.unpin_ancestors(release.clone()).await
+            }
+        });
         let mut missing_sources =
             stream::iter(join_all(unpins).await.into_iter().map_while(Result::ok).fuse())
                 .map(|missing_source| router.filter_queued_source(missing_source))

@@ -9,6 +9,7 @@ use tailwater_types::{
 
 use super::{ProcedureError, Result};
 use crate::RouterHandle;
+use crate::config::Millis;
 
 /// Forks of one stream that a purge removes concurrently.
 const PURGE_BATCH_COUNT: u16 = 64;
@@ -44,7 +45,7 @@ impl RouterHandle {
 
     /// Unpins a source, and then the ancestors of every soft-deleted stream that this or a concurrent call removes.
     ///
-    /// Each release is also queued in a group, so a failure only delays it.
+    /// Each release is also queued in a group, so a failure only delays it. Only that queue raises the pin fence.
     pub async fn release_pin(&self, release: PinRelease) -> Result<()> {
         let missing_source = self.unpin_ancestors(release).await?;
         self.finish_cascade(missing_source, &mut FxHashSet::default()).await
@@ -54,11 +55,36 @@ impl RouterHandle {
     pub(super) async fn unpin_ancestors(&self, mut release: PinRelease) -> Result<Option<Incarnation>> {
         loop {
             let source = release.source.clone();
-            match self.execute_step(&source.name, ForkStep::Unpin(release)).await {
+            let unpin = ForkStep::Unpin(PinRelease { raises_fence: false, ..release });
+            match self.execute_step(&source.name, unpin).await {
                 Ok(Outcome::Fork(ForkOutcome::Removed(next_release))) => release = *next_release,
                 Err(ProcedureError::Rejected(StreamError::NotFound)) => return Ok(Some(source)),
                 result => return result.map(|_| None),
             }
+        }
+    }
+
+    /// Makes the source of `release` refuse the late pins of all forks that were removed before this call.
+    ///
+    /// A raise also refuses the pins of concurrent forks, which are repeated. So the call first waits for `delay`, in
+    /// which another call's raise serves it too. The raises of all groups are then that far apart, or simultaneous.
+    pub(super) async fn fence_late_pins(&self, release: &PinRelease, delay: Millis) -> Result<()> {
+        let Incarnation { name, stream_id } = &release.source;
+        let read_fence = async || match self.describe_source(name, Some(*stream_id)).await {
+            Err(ProcedureError::Rejected(_)) => Ok(None),
+            result => result.map(|source| Some(source.pin_fence)),
+        };
+        if delay > 0
+            && let Some(first_fence) = read_fence().await?
+        {
+            self.sleep_until(self.get_time() + delay).await;
+            if read_fence().await? > Some(first_fence) {
+                return Ok(());
+            }
+        }
+        match self.execute_step(name, ForkStep::Unpin(release.clone())).await {
+            Err(ProcedureError::Rejected(StreamError::NotFound)) => Ok(()),
+            result => result.map(drop),
         }
     }
 

@@ -125,3 +125,74 @@ fn search_releases_of_removed_sources_concurrently() {
     }
     assert_eq!(search_count, 4);
 }
+
+/// Runs the queues of `group_count` groups, whose passes start 100 ms apart, and each have two aborted forks of one
+/// source. Returns the times at which its fence rose.
+fn release_aborted_forks(group_count: u64, has_direct_release: bool) -> Vec<u64> {
+    let mut harness = Harness::new();
+    let mut runners = Vec::from_iter((0..group_count).map(|_| PendingTaskRunner::default()));
+    let router = harness.router.clone();
+    let build_entry = |index| {
+        let [source, fork] = [("source", 1), ("fork", index)]
+            .map(|(name, id)| Incarnation { name: build_name(name), stream_id: StreamId(id) });
+        (index, PinRelease { source, fork, raises_fence: true })
+    };
+    let mut direct_release =
+        has_direct_release.then(|| Task::new(Box::pin(router.release_pin(build_entry(0).1))));
+    let (mut raise_times, mut start_times, mut completed_count) = (Vec::new(), Vec::new(), 0);
+    for time_ms in (0..20_000).step_by(20) {
+        direct_release.take_if(|release| release.poll_output().is_some());
+        for (index, runner) in runners.iter_mut().enumerate() {
+            let groups = Vec::from_iter((time_ms == 100 * index as u64).then_some(GROUP));
+            if time_ms >= 100 * index as u64 {
+                runner.handle_tick(Duration::from_millis(time_ms), &router, || groups);
+                runner.poll_releases(&mut Context::from_waker(Waker::noop()));
+            }
+        }
+        for sent in harness.take_requests() {
+            let reply = match &sent.request {
+                Request::Query(query) => Reply::Answer(Box::new(match **query {
+                    Query::ListReleases => {
+                        start_times.push(time_ms);
+                        Answer::Releases((0..2).map(build_entry).collect())
+                    }
+                    Query::DescribeSource(_) => Answer::Source(Some(SourceState {
+                        info: build_info(1, StreamOffset::ZERO),
+                        is_soft_deleted: false,
+                        pin_fence: raise_times.len() as u64,
+                    })),
+                    _ => Answer::PendingTasks(PendingTasks { has_releases: true, timers: Vec::new() }),
+                })),
+                Request::Write(StreamCommand { operation: Operation::Fork(step), .. }) => {
+                    match &**step {
+                        ForkStep::Unpin(release) => {
+                            raise_times.extend(release.raises_fence.then_some(time_ms))
+                        }
+                        _ => {
+                            assert!(
+                                raise_times.last() > Some(&start_times[completed_count]),
+                                "no later fence"
+                            );
+                            completed_count += 1;
+                        }
+                    }
+                    let outcome = Outcome::Fork(ForkOutcome::Done);
+                    Reply::Applied { outcome, index: LogIndex(1), feedback: Default::default() }
+                }
+                request => panic!("unexpected {request:?}"),
+            };
+            harness.send_reply(&sent, reply);
+        }
+        harness.advance_time(20);
+    }
+    assert_eq!(completed_count as u64, group_count);
+    raise_times
+}
+
+/// Each raise refuses the pins of all concurrent forks of the source.
+#[test]
+fn share_one_raise_of_the_fence_among_aborted_forks() {
+    assert_eq!(release_aborted_forks(1, true).len(), 1);
+    let raise_times = release_aborted_forks(60, false);
+    assert!(raise_times.windows(2).all(|times| times[1] - times[0] >= 2_000), "{raise_times:?}");
+}
