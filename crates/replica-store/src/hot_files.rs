@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tailwater_storage::{
-    AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile, retry_device_error, retry_while_disk_is_full,
+    AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile, PendingReads, retry_device_error,
+    retry_while_disk_is_full,
 };
 
 use crate::StoreError;
 use crate::corruption::CorruptSegments;
 use crate::layout::{FileId, FragmentId};
-use crate::pending_reads::PendingReads;
 
 pub(crate) const HOT_DIRECTORY: &str = "hot";
 const FILE_SUFFIX: &str = ".hot";
@@ -37,19 +37,15 @@ pub(crate) fn parse_file_name(name: &str) -> Option<FileId> {
 pub(crate) struct HotFiles {
     pub disk: Arc<dyn Disk>,
     pub corrupt_segments: CorruptSegments,
-    pub pending_reads: PendingReads,
+    /// Shared with the row store.
+    pub pending_reads: Arc<PendingReads>,
     /// The most recently used file is first.
     open_files: Mutex<VecDeque<(FileId, Arc<dyn DiskFile>)>>,
 }
 
 impl HotFiles {
-    pub(crate) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self {
-            disk,
-            corrupt_segments: Mutex::default(),
-            pending_reads: PendingReads::default(),
-            open_files: Mutex::default(),
-        }
+    pub(crate) fn new(disk: Arc<dyn Disk>, pending_reads: Arc<PendingReads>) -> Self {
+        Self { disk, corrupt_segments: Mutex::default(), pending_reads, open_files: Mutex::default() }
     }
 
     /// Reads bytes that a row refers to, so that their absence is corruption.
@@ -203,7 +199,7 @@ mod tests {
     #[test]
     #[allow(clippy::disallowed_methods, reason = "a blocked read needs a second thread")]
     fn report_read_while_it_is_blocked() {
-        let files = HotFiles::new(Arc::new(MemoryDisk::new()));
+        let files = HotFiles::new(Arc::new(MemoryDisk::new()), Arc::default());
         let was_reported = thread::scope(|scope| {
             let _lock = files.open_files.lock();
             scope.spawn(|| files.read_range(0, 0, 1, false).unwrap_err());

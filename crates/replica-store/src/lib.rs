@@ -26,7 +26,6 @@ mod load;
 mod maintenance;
 mod missing_objects;
 mod non_blocking;
-mod pending_reads;
 mod recovery;
 mod salvage;
 mod snapshot;

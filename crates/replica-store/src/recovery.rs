@@ -29,7 +29,7 @@ pub(crate) fn recover_writer(
     let file_ids: BTreeSet<_> = names.iter().filter_map(|name| parse_file_name(name)).collect();
     let mut writer = Writer {
         config,
-        hot_files: Arc::new(HotFiles::new(disk.clone())),
+        hot_files: Arc::new(HotFiles::new(disk.clone(), row_store.get_pending_reads())),
         transaction: Transaction::new(row_store.snapshot()),
         row_store,
         metadata: Metadata::default(),

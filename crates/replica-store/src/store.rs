@@ -128,6 +128,16 @@ impl ReplicaStore {
         Ok((Arc::new(store), recovered))
     }
 
+    /// Returns the ID of the next read of a hot file, or of rows that are in no cache. IDs are consecutive. Does not block.
+    pub fn get_next_hot_read_id(&self) -> u64 {
+        self.hot_files.pending_reads.get_next_id()
+    }
+
+    /// Identifies the oldest of those reads that is unfinished. Does not block.
+    pub fn get_oldest_hot_read_id(&self) -> Option<u64> {
+        self.hot_files.pending_reads.get_oldest_id()
+    }
+
     /// Saves `checkpoint` atomically and durably, and does a bounded amount of due maintenance.
     ///
     /// After an error the checkpoint may or may not be saved, and all further writes fail.

@@ -151,7 +151,7 @@ pub struct NodeCondition {
     pub legacy_stop_time: Option<tailwater_types::UnixMillis>,
     /// How long input has waited for the node's workers without groups. Heartbeats report it.
     pub client_delay_ms: u16,
-    /// Identifies the node's oldest unfinished read of a hot file, which may serve a request, an upload or a snapshot.
+    /// Identifies the node's oldest unfinished read of a hot file or of rows, for a request or for background work.
     pub oldest_hot_read_id: Option<u64>,
     /// The ID of the next such read. IDs are consecutive.
     pub next_hot_read_id: u64,

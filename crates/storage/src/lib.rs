@@ -14,6 +14,7 @@ mod error;
 mod file_format;
 mod full_disk;
 mod marker;
+mod pending_reads;
 mod rows;
 mod wal;
 
@@ -27,6 +28,7 @@ pub use error::{CorruptionError, is_corruption};
 pub use file_format::FileFormat;
 pub use full_disk::retry_while_disk_is_full;
 pub use marker::{FreshnessMarker, MappedMarker, MemoryMarker};
+pub use pending_reads::PendingReads;
 pub use rows::{
     ExportQuery, InvalidRow, LsmConfig, LsmRowStore, MAX_ROW_KEY_BYTES, MemoryRowStore, RowChange,
     RowDecoder, RowExport, RowImport, RowSnapshot, RowStore, RowUsage, repair_row_store,

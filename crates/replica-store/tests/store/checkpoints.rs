@@ -211,3 +211,27 @@ fn reopen_on_real_disk_and_row_store() {
     std::fs::remove_dir_all(directory.path().join("rows")).unwrap();
     assert!(open_store().is_err_and(|error| error.is_corruption()));
 }
+
+#[test]
+#[allow(clippy::disallowed_methods, reason = "a blocked read needs a second thread")]
+fn report_unfinished_read_of_rows() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(LocalDisk::open(directory.path()).unwrap());
+    let rows = Arc::new(LsmRowStore::open(directory.path().join("rows"), LsmConfig::default()).unwrap());
+    let (store, _) = ReplicaStore::open(disk, rows.clone(), build_config()).unwrap();
+    rows.commit(vec![("key".into(), Some("value".into()))]).unwrap();
+    let paths = std::fs::read_dir(directory.path().join("rows/tables")).unwrap();
+    let path = paths.map(|entry| entry.unwrap().path()).max().unwrap();
+    // Opening a FIFO for reading blocks until it has a writer.
+    std::fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let reader = std::thread::spawn(move || rows.snapshot().get(b"key"));
+    let was_reported = (0..3000).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        store.get_oldest_hot_read_id().is_some()
+    });
+    let _writer = std::fs::File::options().read(true).write(true).open(&path).unwrap();
+    reader.join().unwrap().unwrap_err();
+    assert!(was_reported, "the row read is not timed");
+    assert_eq!(store.get_oldest_hot_read_id(), None);
+}

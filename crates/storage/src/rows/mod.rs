@@ -12,6 +12,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tailwater_types::ClusterVersion;
 
+use crate::PendingReads;
+
 pub use export::{ExportQuery, InvalidRow, RowDecoder, RowExport};
 pub use lsm::{LsmConfig, LsmRowStore, repair_row_store};
 pub use memory::MemoryRowStore;
@@ -75,6 +77,11 @@ pub trait RowStore: Send + Sync {
     /// The request and its progress survive a restart.
     fn request_erasure(&self) -> io::Result<()> {
         Ok(())
+    }
+
+    /// Returns the store's reads that wait for the disk, to which the caller may add its own. Never blocks on I/O.
+    fn get_pending_reads(&self) -> Arc<PendingReads> {
+        Arc::default()
     }
 
     /// Fails if a read of any snapshot has found corruption. Never blocks on I/O.

@@ -35,6 +35,7 @@ use self::snapshot::LsmSnapshot;
 use self::table::{Compression, TableDirectory, TableFile, read_tables};
 pub(super) use self::table::{EncodedRow, encode_row, get_shared_length};
 use super::{RowChange, RowImport, RowSnapshot, RowStore, RowUsage, assert_valid_keys, downcast_import};
+use crate::PendingReads;
 use crate::descriptors::retry_descriptor_shortage;
 use crate::full_disk::{is_disk_full, retry_while_disk_is_full};
 
@@ -299,6 +300,10 @@ impl RowStore for LsmRowStore {
                 }
             })
         })
+    }
+
+    fn get_pending_reads(&self) -> Arc<PendingReads> {
+        self.tables.pending_reads.clone()
     }
 
     fn start_import(&self) -> Box<dyn RowImport> {

@@ -13,6 +13,7 @@ use tailwater_types::codec::{self, compute_checksum};
 use super::cache::SlotCache;
 use super::index::BlockHandle;
 use super::{Compression, MAGIC, Page, TableFile, TableId, TableMetadata, TableWriter, convert_error};
+use crate::PendingReads;
 use crate::descriptors::retry_descriptor_shortage;
 use crate::rows::lsm::upgrade::copy_earlier_table;
 
@@ -26,6 +27,7 @@ pub struct TableDirectory {
     descriptors: Arc<SlotCache<Arc<File>>>,
     next_id: AtomicU64,
     obsolete_bytes: Arc<AtomicU64>,
+    pub pending_reads: Arc<PendingReads>,
 }
 
 impl TableDirectory {
@@ -36,6 +38,7 @@ impl TableDirectory {
             descriptors: SlotCache::new(MAX_OPEN_TABLE_FILES),
             next_id: next_id.into(),
             obsolete_bytes: Arc::default(),
+            pending_reads: Arc::default(),
         }
     }
 
@@ -80,6 +83,7 @@ impl TableDirectory {
             path,
             is_obsolete: false.into(),
             obsolete_bytes: self.obsolete_bytes.clone(),
+            pending_reads: self.pending_reads.clone(),
             dropped_rows: Mutex::new((id, 0)),
         }))
     }

@@ -36,11 +36,11 @@ use self::filter::{BUCKET_BYTES, FILTER_PAGE_BYTES};
 use self::index::{BlockHandle, Index};
 pub use self::parity::{PAGE_BYTES, restore_page, verify_table};
 pub use self::writer::{Compression, TableWriter};
-use crate::CorruptionError;
 use crate::descriptors::{is_descriptor_shortage, retry_descriptor_shortage};
 use crate::device_errors::{detect_bad_sector, is_device_error};
 use crate::disk::read_cached_bytes;
 use crate::full_disk::is_disk_full;
+use crate::{CorruptionError, PendingReads};
 
 /// The last bytes of a table file.
 const MAGIC: [u8; 8] = *b"TWROWS\x00\x01";
@@ -99,6 +99,7 @@ pub struct TableFile {
     descriptor: Slots<Arc<File>>,
     is_obsolete: AtomicBool,
     obsolete_bytes: Arc<AtomicU64>,
+    pending_reads: Arc<PendingReads>,
     /// The ID of the last dropped range that has been counted, and this table's rows in all counted ones.
     pub dropped_rows: Mutex<(TableId, u64)>,
 }
@@ -205,14 +206,19 @@ impl TableFile {
     }
 
     fn read_bytes(&self, output: &mut [u8], offset: u64, mode: ReadMode) -> io::Result<()> {
-        if mode == ReadMode::NonBlocking {
-            let file = self.descriptor.read_cached(0, Arc::clone);
-            let is_read = file.is_some_and(|file| read_cached_bytes(&file, output, offset));
-            return is_read.then_some(()).ok_or_else(|| ErrorKind::WouldBlock.into());
+        // A cached read is not tracked, so it takes no lock, and a thread that lacks CPU time is not taken for a hung disk.
+        let file = self.descriptor.read_cached(0, Arc::clone);
+        if file.is_some_and(|file| read_cached_bytes(&file, output, offset)) {
+            return Ok(());
         }
-        let file = self.descriptor.read_or_load(0, || File::open(&self.path).map(Arc::new), Arc::clone);
-        file.and_then(|file| file.read_exact_at(output, offset))
-            .map_err(|error| convert_error(&self.path, error))
+        if mode == ReadMode::NonBlocking {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let read = || {
+            let file = self.descriptor.read_or_load(0, || File::open(&self.path).map(Arc::new), Arc::clone);
+            file?.read_exact_at(output, offset)
+        };
+        self.pending_reads.track_read(read).map_err(|error| convert_error(&self.path, error))
     }
 }
 
