@@ -33,7 +33,7 @@ impl Shard {
         self.oldest_hot_read = (context.condition.oldest_hot_read_id)
             .map(|id| self.oldest_hot_read.filter(|&(last_id, _)| last_id == id).unwrap_or((id, now)));
         let hot_read_start = self.oldest_hot_read.map_or(now, |(_, start_time)| start_time);
-        context.health.note_hot_read_wait(now.saturating_sub(hot_read_start), &context.condition);
+        context.health.note_hot_read_wait(now.saturating_sub(hot_read_start), &context.condition, now);
         let wait_starts = [self.wal.get_oldest_submit_time(), self.row_loads.get_wait_start()];
         let disk_wait = now.saturating_sub(wait_starts.into_iter().flatten().fold(now, Duration::min));
         let silent_peers = self.check_health(elapsed, disk_wait);

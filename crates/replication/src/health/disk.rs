@@ -17,6 +17,8 @@ const STALL_DELAY_FACTOR: u32 = 3;
 const DECAY_DIVISOR: u32 = 64;
 /// Halves the delay of hot reads in about four minutes, because a node may read only once in each flush interval.
 const HOT_READ_DECAY_DIVISOR: u32 = 16384;
+/// A finished read limits that delay to its own duration times this, which leaves a margin for uneven reads.
+const HOT_READ_DELAY_FACTOR: u32 = 2;
 
 const _: () = assert!(STALL_TIMEOUT.as_millis() < HANG_TIMEOUT.as_millis());
 
@@ -29,6 +31,8 @@ pub(super) struct DiskSpeed {
     recent_hot_read_delay: Duration,
     /// [`NodeCondition::next_hot_read_id`] in the last tick.
     next_hot_read_id: u64,
+    /// The ID of the one unfinished read whose duration is being measured, and the tick that first saw it.
+    sampled_hot_read: Option<(u64, Duration)>,
     is_hot_read_stalled: bool,
 }
 
@@ -48,14 +52,18 @@ impl FailureDetector {
         };
     }
 
-    /// Records the age of the oldest unfinished read of a hot file. Runs in each tick.
-    pub(crate) fn note_hot_read_wait(&mut self, wait: Duration, condition: &NodeCondition) {
-        let first_new_id = std::mem::replace(&mut self.disk.next_hot_read_id, condition.next_hot_read_id);
-        // A read has started and finished since the last tick, so reads are fast again.
-        if first_new_id < condition.next_hot_read_id
-            && condition.oldest_hot_read_id.is_none_or(|id| id > first_new_id)
-        {
-            self.disk.recent_hot_read_delay = Duration::ZERO;
+    /// Records the age of the oldest unfinished read of a hot file or of rows. Runs in each tick.
+    pub(crate) fn note_hot_read_wait(&mut self, wait: Duration, condition: &NodeCondition, now: Duration) {
+        let disk = &mut self.disk;
+        let first_new_id = std::mem::replace(&mut disk.next_hot_read_id, condition.next_hot_read_id);
+        let new_read = (first_new_id < condition.next_hot_read_id).then_some((first_new_id, now));
+        for (id, start_time) in [disk.sampled_hot_read.take(), new_read].into_iter().flatten() {
+            if condition.oldest_hot_read_id.is_none_or(|oldest_id| oldest_id > id) {
+                let max_delay = now.saturating_sub(start_time) * HOT_READ_DELAY_FACTOR;
+                disk.recent_hot_read_delay = disk.recent_hot_read_delay.min(max_delay);
+            } else {
+                disk.sampled_hot_read.get_or_insert((id, start_time));
+            }
         }
         self.disk.recent_hot_read_delay =
             compute_recent_delay(self.disk.recent_hot_read_delay, wait, HOT_READ_DECAY_DIVISOR);

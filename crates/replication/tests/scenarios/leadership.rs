@@ -153,6 +153,33 @@ fn keep_leadership_when_hot_reads_are_slow_on_all_nodes() {
 }
 
 #[test]
+fn transfer_leadership_when_hot_reads_of_peers_take_several_ticks() {
+    for read_time_ms in [40, 300] {
+        let mut cluster = TestCluster::create();
+        // All nodes have a slow read, then a faster one, and then only node 1 has a slow one.
+        for (last_node_id, oldest_hot_read_id, next_hot_read_id, duration_ms) in [
+            (3, Some(0), 1, 3_000),
+            (3, None, 1, 100),
+            (3, Some(1), 2, read_time_ms),
+            (3, None, 2, 1_000),
+            (1, Some(2), 3, 3_000),
+        ] {
+            assert_eq!(cluster.find_leader(&[1]), Some(1));
+            for node_id in 1..=last_node_id {
+                let condition = tailwater_replication::NodeCondition {
+                    oldest_hot_read_id,
+                    next_hot_read_id,
+                    ..Default::default()
+                };
+                cluster[node_id].shard.set_condition(condition);
+            }
+            cluster.advance_time(Duration::from_millis(duration_ms));
+        }
+        assert!(cluster.find_leader(&[2, 3]).is_some(), "read_time_ms {read_time_ms}");
+    }
+}
+
+#[test]
 fn transfer_leadership_when_hot_reads_of_peers_are_fast_again() {
     let mut cluster = TestCluster::create();
     // All nodes have a slow read, then a fast one, and then only node 1 has a slow one.
