@@ -1,12 +1,14 @@
 //! Creates forks, of which only a few large ones copy at a time.
 
+use std::cell::RefCell;
 use std::pin::pin;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tailwater_router::{ForkRequest, RouteError, UnavailableCause};
-use tailwater_types::{Answer, Outcome, Query, ReadRequest, ReadStart, StreamName};
-use tokio::sync::{Mutex, watch};
+use tailwater_router::{ForkRequest, ProcedureError, RouteError, UnavailableCause};
+use tailwater_types::{Answer, Outcome, Query, ReadRequest, ReadStart, StreamError, StreamName, Visibility};
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::{sleep, timeout};
 
 use super::deadline::Deadline;
@@ -55,6 +57,25 @@ impl CopyLimiter {
     }
 }
 
+/// Lets one of a worker's equal requests for a large fork copy at a time. Each would otherwise copy every page.
+#[derive(Default)]
+pub(super) struct ForkLocks(RefCell<Vec<(ForkRequest, Weak<Mutex<()>>)>>);
+
+impl ForkLocks {
+    fn get_lock(&self, request: &ForkRequest) -> Arc<Mutex<()>> {
+        // Equal requests can have different tokens.
+        let (request, mut locks) =
+            (ForkRequest { creation_token: None, ..request.clone() }, self.0.borrow_mut());
+        locks.retain(|(_, lock)| lock.strong_count() > 0);
+        let lock = locks.iter().find(|(other, _)| *other == request).and_then(|(_, lock)| lock.upgrade());
+        lock.unwrap_or_else(|| {
+            let lock = Arc::default();
+            locks.push((request, Arc::downgrade(&lock)));
+            lock
+        })
+    }
+}
+
 impl StreamService {
     pub(super) async fn create_fork(
         &self,
@@ -62,7 +83,7 @@ impl StreamService {
         body: Bytes,
         deadline: Deadline,
     ) -> Result<Outcome, Problem> {
-        let mut permit = deadline.limit_read(self.admit_fork(request)).await?;
+        let (mut permit, _lock) = deadline.limit_read(self.admit_fork(request)).await?.unzip();
         let encode_body = |media_type: &_| convert_to_stored_form(media_type, body.clone());
         let admit_copy = async |byte_count| self.admit_bytes(byte_count).await;
         let count_as_cold =
@@ -77,7 +98,10 @@ impl StreamService {
 
     /// A large fork waits for its turn before it reserves its name or reads a page. One that has begun does not,
     /// because its copy would be discarded meanwhile.
-    async fn admit_fork(&self, request: &ForkRequest) -> Result<Option<CopyPermit>, Problem> {
+    async fn admit_fork(
+        &self,
+        request: &ForkRequest,
+    ) -> Result<Option<(CopyPermit, OwnedMutexGuard<()>)>, Problem> {
         let name = request.source.clone();
         let read =
             ReadRequest { name, start: ReadStart::Tail, max_bytes: 0, renews_ttl: false, subscribes: false };
@@ -91,8 +115,12 @@ impl StreamService {
         if !is_large {
             return Ok(None);
         }
-        if self.is_name_reserved(&request.name).await? {
-            return Ok(Some(self.copy_limiters[0].create_permit()));
+        let lock = timeout(QUEUE_TIMEOUT, self.fork_locks.get_lock(request).lock_owned()).await;
+        let lock = lock.map_err(|_| ProcedureError::from(StreamError::ForkInProgress))?;
+        match self.find_visibility(&request.name).await? {
+            Some(Visibility::Copying) => return Ok(Some((self.copy_limiters[0].create_permit(), lock))),
+            Some(Visibility::Visible | Visibility::SoftDeleted) => return Ok(None),
+            None => {}
         }
         // The oldest bytes leave the disk first. This read is refused instead of waiting for the object store.
         let first_byte =
@@ -100,14 +128,17 @@ impl StreamService {
         let first_byte = timeout(LOCAL_READ_TIMEOUT, self.router.watch_cold_waits(first_byte, || false));
         let is_cold = !matches!(first_byte.await, Ok(Ok(_)));
         let permit = timeout(QUEUE_TIMEOUT, self.copy_limiters[usize::from(is_cold)].wait_for_permit()).await;
-        Ok(Some(permit.map_err(|_| RouteError::Unavailable(UnavailableCause::Overloaded))?))
+        Ok(Some((permit.map_err(|_| RouteError::Unavailable(UnavailableCause::Overloaded))?, lock)))
     }
 
-    /// Returns whether `name` has a stream or an incomplete fork.
-    async fn is_name_reserved(&self, name: &StreamName) -> Result<bool, RouteError> {
+    /// Returns `None` if `name` has neither a stream nor an incomplete fork.
+    async fn find_visibility(&self, name: &StreamName) -> Result<Option<Visibility>, RouteError> {
         let group =
             self.router.find_group(name).ok_or(RouteError::Unavailable(UnavailableCause::NotInitialized))?;
         let query = Query::Inspect { name: name.clone(), producer_limit: 1 };
-        Ok(matches!(self.router.submit_query(group, query).await?, Answer::Report(Some(_))))
+        Ok(match self.router.submit_query(group, query).await? {
+            Answer::Report(Some(report)) => Some(report.visibility),
+            _ => None,
+        })
     }
 }

@@ -85,6 +85,7 @@ pub struct StreamService {
     compression_share: compression_share::CompressionShare,
     /// Indexed by whether a copy waits for the object store.
     copy_limiters: [fork::CopyLimiter; 2],
+    fork_locks: fork::ForkLocks,
     route_map_cache: routes::RouteMapCache,
     slow_log: timing::SlowLog,
     retries: retry_schedule::RetrySchedule,
@@ -112,6 +113,7 @@ impl StreamService {
             detached_purge_permits: Arc::new(tokio::sync::Semaphore::new(extended::MAX_DETACHED_PURGE_COUNT)),
             compression_share: compression_share::CompressionShare::new(),
             copy_limiters: Default::default(),
+            fork_locks: Default::default(),
             route_map_cache: Default::default(),
             slow_log: Default::default(),
             retries: Default::default(),

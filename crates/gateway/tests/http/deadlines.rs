@@ -172,9 +172,7 @@ fn copy_few_large_forks_at_once_and_let_small_ones_pass() {
     });
 }
 
-/// Expected to fail. See `journal/bugs/equal-forks-repeat-each-page.md`.
 #[test]
-#[should_panic(expected = "equal forks repeat their pages")]
 fn copy_each_page_once_for_equal_concurrent_forks() {
     run_test(async |server| {
         let (client, text) = (server.create_memory_client(), generate_text(200_000));
@@ -190,7 +188,8 @@ fn copy_each_page_once_for_equal_concurrent_forks() {
             Duration::from_millis(10)
         });
         pause();
-        join_all((0..4).map(|_| send_fork(&client, "fork", "s"))).await;
+        let replies = join_all((0..40).map(|_| send_fork(&client, "fork", "s"))).await;
+        assert_eq!(replies.iter().filter(|reply| reply.get_status() == 200).count(), 39);
         assert!(copied_bytes.get() <= text.len(), "equal forks repeat their pages: {copied_bytes:?}");
     });
 }

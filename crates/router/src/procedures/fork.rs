@@ -25,7 +25,7 @@ const MAX_PIN_COUNT: usize = 16;
 const MAX_READ_AHEAD_COUNT: usize = 8;
 
 /// A request to create a fork, or to confirm that it exists with this configuration.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ForkRequest {
     /// The fork's name.
     pub name: StreamName,
@@ -244,7 +244,7 @@ impl Attempt<'_> {
 
     /// Returns the progress of the pinned fork, or `None` if the request must start again.
     ///
-    /// Aborting a fenced fork would raise the fence again, and so refuse the pins of all concurrent forks.
+    /// Aborting a fenced fork would cause another raise of the fence, which refuses the pins of all concurrent forks.
     async fn pin_source(&self, fork_id: StreamId, mut progress: Outcome) -> Result<Option<Outcome>> {
         let (source_id, mut fence) = (self.source.info.stream_id, self.source.pin_fence);
         for _ in 0..MAX_PIN_COUNT {
