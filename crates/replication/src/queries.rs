@@ -7,8 +7,8 @@ use std::time::Duration;
 use tailwater_budget::{Budget, Reservation};
 use tailwater_streams::{FirstDeadline, QueryPlan, RowVisits, StoredQuery};
 use tailwater_types::{
-    Answer, FeedTask, GroupId, LogIndex, MAX_QUERY_ENTRY_COUNT, Query, Reply, RequestContext, Term,
-    Unavailability, UnixMillis, build_registry_name,
+    Answer, FeedTask, GroupId, LogIndex, MAX_QUERY_ENTRY_COUNT, Query, Reply, RequestContext, StreamName,
+    Term, Unavailability, UnixMillis, build_registry_name,
 };
 
 use crate::archive_lookups::{LookupRequest, SharedLookup};
@@ -18,6 +18,9 @@ use crate::stored_requests::{Charge, JobKey, Pool, Work};
 use crate::{Cancellation, Job, Shard, ShardConfig, StoredJobId, StoredReadFailure};
 
 const MAX_PENDING_QUERY_COUNT: usize = 4096;
+/// A group's first reads, and its first queries, wait without a reservation, so that no other group can starve it.
+const UNRESERVED_REQUEST_COUNT: usize = 8;
+const MIN_WAITING_BUDGET_BYTES: usize = 1 << 20;
 /// Each running query takes at least the read budget divided by this, which bounds their number.
 const MAX_RUNNING_QUERY_COUNT: usize = 4096;
 /// The same for the long scans, within their half of that budget.
@@ -29,16 +32,33 @@ const LARGE_VISITS_PER_TICK: usize = 16 << 10;
 /// A large query is refused once it has waited this long for its turn. That is less than a router waits for an attempt.
 const MAX_LARGE_QUERY_WAIT: Duration = Duration::from_secs(2);
 
-/// Limits the queries that cost more than their answer.
+/// Limits the queries that cost more than their answer, and the memory of waiting reads and queries.
 pub(crate) struct QueryLimits {
     /// The visits of large queries that no tick has yet allowed.
     excess_visit_count: usize,
     long_scan_budget: Budget,
+    /// For the queues of reads and queries of all groups.
+    waiting_budget: Budget,
 }
 
 impl QueryLimits {
     pub(crate) fn new(config: &ShardConfig) -> Self {
-        Self { excess_visit_count: 0, long_scan_budget: Budget::new(config.read_budget_bytes / 2) }
+        Self {
+            excess_visit_count: 0,
+            long_scan_budget: Budget::new(config.read_budget_bytes / 2),
+            waiting_budget: Budget::new((config.read_budget_bytes / 2).max(MIN_WAITING_BUDGET_BYTES)),
+        }
+    }
+
+    /// Admits a request of `byte_count` bytes to a group's queue of `queue_length` requests.
+    pub(crate) fn reserve_queue_memory(
+        &self,
+        queue_length: usize,
+        byte_count: usize,
+    ) -> Result<Option<Reservation>, Unavailability> {
+        (queue_length >= UNRESERVED_REQUEST_COUNT)
+            .then(|| self.waiting_budget.try_reserve_bytes(byte_count).ok_or(Unavailability::Overloaded))
+            .transpose()
     }
 
     pub(crate) fn handle_tick(&mut self) {
@@ -68,6 +88,17 @@ pub(crate) struct PendingQuery {
 }
 
 impl PendingQuery {
+    fn count_bytes(&self) -> usize {
+        let count_name_bytes = |name: Option<&StreamName>| name.map_or(0, |name| name.as_str().len());
+        let variable_bytes = match &*self.query {
+            Query::ListStreams { prefix, after, .. } => prefix.len() + count_name_bytes(after.as_ref()),
+            Query::ListPins { after, .. } => count_name_bytes(after.as_ref().map(|fork| &fork.name)),
+            Query::FindRemoval { name, .. } => count_name_bytes(Some(name)),
+            query => count_name_bytes(query.get_name()),
+        };
+        size_of::<Self>() + size_of::<Query>() + variable_bytes
+    }
+
     /// A worker bounds these queries itself. Other reads could keep them out of the budgets indefinitely.
     fn is_internal(&self) -> bool {
         matches!(
@@ -80,8 +111,9 @@ impl PendingQuery {
     }
 }
 
+/// A query that returns from a lookup or a job has no reservation, because their budgets bound its kind.
 #[derive(Debug, Default)]
-pub(crate) struct QueryQueue(Vec<PendingQuery>);
+pub(crate) struct QueryQueue(Vec<(PendingQuery, Option<Reservation>)>);
 
 impl QueryQueue {
     pub(crate) fn is_empty(&self) -> bool {
@@ -90,7 +122,7 @@ impl QueryQueue {
 
     /// Returns whether a query waits for a time instead of an event.
     pub(crate) fn has_large_query(&self) -> bool {
-        self.0.iter().any(|pending| pending.is_large)
+        self.0.iter().any(|(pending, _)| pending.is_large)
     }
 }
 
@@ -165,7 +197,11 @@ impl Group {
                     expiry_time: None,
                     is_repeated: false,
                 };
-                self.leader.queries.0.push(pending);
+                let queue_length = if pending.is_internal() { 0 } else { self.leader.queries.0.len() };
+                match context.query_limits.reserve_queue_memory(queue_length, pending.count_bytes()) {
+                    Ok(memory) => self.leader.queries.0.push((pending, memory)),
+                    Err(refusal) => context.send_reply(requester, Reply::Refused(refusal)),
+                }
             }
             None => context.send_reply(requester, self.build_not_leader_reply()),
         }
@@ -173,7 +209,7 @@ impl Group {
 
     /// The query's round is confirmed in the current term.
     pub(crate) fn queue_query_after_lookup(&mut self, pending: PendingQuery, lookup: Arc<SharedLookup>) {
-        self.leader.queries.0.push(PendingQuery { lookup: Some(lookup), ..pending });
+        self.leader.queries.0.push((PendingQuery { lookup: Some(lookup), ..pending }, None));
     }
 
     #[inline]
@@ -182,10 +218,10 @@ impl Group {
             return;
         }
         let confirmed_round = self.replica.get_confirmed_round();
-        for mut pending in std::mem::take(&mut self.leader.queries.0) {
+        for (mut pending, memory) in std::mem::take(&mut self.leader.queries.0) {
             let is_due = pending.round <= confirmed_round && pending.index <= self.get_applied_index();
             if !is_due || !self.serve_query(&mut pending, context) {
-                self.leader.queries.0.push(pending);
+                self.leader.queries.0.push((pending, memory));
             }
         }
     }
@@ -289,7 +325,7 @@ impl Group {
 
     /// Answers every waiting query after the loss of leadership.
     pub(crate) fn fail_queries(&mut self, context: &mut Context) {
-        for pending in std::mem::take(&mut self.leader.queries.0) {
+        for (pending, _) in std::mem::take(&mut self.leader.queries.0) {
             context.send_reply(pending.requester, self.build_not_leader_reply());
         }
     }
@@ -308,12 +344,8 @@ impl Shard {
         {
             let group = self.groups.mark_ready(ticket.group).expect("groups are never dropped");
             let index = group.save_wall_time(time, context);
-            return group.leader.queries.0.push(PendingQuery {
-                index,
-                is_repeated: true,
-                arrival_time: context.now,
-                ..pending
-            });
+            let pending = PendingQuery { index, is_repeated: true, arrival_time: context.now, ..pending };
+            return group.leader.queries.0.push((pending, None));
         }
         let reply = match answer {
             // The rows of a former leader may have been replaced or removed before the view was opened.

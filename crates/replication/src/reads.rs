@@ -5,6 +5,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tailwater_budget::Reservation;
 use tailwater_streams::{Command, GroupTime, ReadPlan, RowMiss, StoredRead};
 use tailwater_types::{
     Bytes, GroupId, LogIndex, ReadPage, ReadRequest, ReadStart, Reply, RequestContext, StreamId,
@@ -59,7 +60,7 @@ impl PendingRead {
 
 /// In ascending order of round.
 #[derive(Debug, Default)]
-pub(crate) struct ReadQueue(VecDeque<PendingRead>);
+pub(crate) struct ReadQueue(VecDeque<(PendingRead, Option<Reservation>)>);
 
 impl ReadQueue {
     pub(crate) fn is_empty(&self) -> bool {
@@ -68,7 +69,7 @@ impl ReadQueue {
 
     /// Returns whether the first read waits for a time instead of an event.
     pub(crate) fn has_delayed_read(&self) -> bool {
-        self.0.front().is_some_and(|read| !read.not_before.is_zero())
+        self.0.front().is_some_and(|(read, _)| !read.not_before.is_zero())
     }
 }
 
@@ -119,8 +120,15 @@ impl Group {
         if self.leader.reads.0.len() >= MAX_PENDING_READ_COUNT {
             return context.send_reply(read.requester, Reply::Refused(Unavailability::Overloaded));
         }
+        let byte_count = size_of::<PendingRead>() + read.request.name.as_str().len();
+        let memory = match context.query_limits.reserve_queue_memory(self.leader.reads.0.len(), byte_count) {
+            Ok(memory) => memory,
+            Err(refusal) => return context.send_reply(read.requester, Reply::Refused(refusal)),
+        };
         match self.replica.request_read() {
-            Some((round, index)) => self.leader.reads.0.push_back(PendingRead { round, index, ..read }),
+            Some((round, index)) => {
+                self.leader.reads.0.push_back((PendingRead { round, index, ..read }, memory))
+            }
             None => context.send_reply(read.requester, self.build_not_leader_reply()),
         }
     }
@@ -133,9 +141,12 @@ impl Group {
         let confirmed_round = self.replica.get_confirmed_round();
         // Rounds ascend, so the confirmed reads are a prefix. Those that must wait return to the front.
         let mut waiting_reads = Vec::new();
-        while let Some(read) = self.leader.reads.0.pop_front_if(|read| read.round <= confirmed_round) {
+        while let Some((read, memory)) =
+            self.leader.reads.0.pop_front_if(|(read, _)| read.round <= confirmed_round)
+        {
             let is_due = read.index <= self.get_applied_index() && read.not_before <= context.now;
-            waiting_reads.extend(if is_due { self.serve_read(read, context) } else { Some(read) });
+            let read = if is_due { self.serve_read(read, context) } else { Some(read) };
+            waiting_reads.extend(read.map(|read| (read, memory)));
         }
         waiting_reads.into_iter().rev().for_each(|read| self.leader.reads.0.push_front(read));
         if self.leader.reads.0.is_empty() {
@@ -292,7 +303,7 @@ impl Group {
 
     /// Answers every waiting read after the loss of leadership.
     pub(crate) fn fail_reads(&mut self, context: &mut Context) {
-        for read in std::mem::take(&mut self.leader.reads.0) {
+        for (read, _) in std::mem::take(&mut self.leader.reads.0) {
             context.send_reply(read.requester, self.build_not_leader_reply());
         }
     }

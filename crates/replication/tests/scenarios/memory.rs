@@ -86,15 +86,30 @@ fn defer_bulk_writes_behind_an_uncommitted_largest_append() {
     cluster.wait_until(|cluster| crate::cluster::is_appended(cluster.find_reply(small_request_id)));
 }
 
-/// Expected to fail. See `journal/bugs/large-append-refuses-batch-items.md`.
 #[test]
-#[should_panic(expected = "a batch item would get 503")]
 fn accept_moderate_write_behind_an_uncommitted_largest_append() {
     let mut cluster = TestCluster::create_with(&NODES, |config| config.log_cache_bytes = 30 << 20);
     cluster.delay_packets(|packet| packet.destination != 1);
     cluster.send_request(1, 1, build_append(0, limits::MAX_APPEND_BYTES));
     let request_id = cluster.send_request(1, 1, build_append(1, 100_000));
     assert_eq!(cluster.find_reply(request_id), None, "a batch item would get 503");
+}
+
+/// The limit is 4 MiB. The proposals exceed it by no more than the largest of them and one further write.
+#[test]
+fn bound_uncommitted_moderate_writes() {
+    const WRITE_BYTES: usize = 256 << 10;
+    for (first_bytes, max_bytes) in [(limits::MAX_APPEND_BYTES, 12 << 20), (WRITE_BYTES, 9 << 19)] {
+        let mut cluster = TestCluster::create_with(&NODES, |config| config.log_cache_bytes = 16 << 20);
+        cluster.delay_packets(|packet| packet.destination != 1);
+        cluster.send_request(1, 1, build_append(0, first_bytes));
+        let refused_sequence = (1..100).find(|&sequence| {
+            let request_id = cluster.send_request(1, 1, build_append(sequence, WRITE_BYTES));
+            cluster.find_reply(request_id) == Some(&Reply::Refused(Unavailability::GroupOverloaded))
+        });
+        let pending_bytes = first_bytes + (refused_sequence.unwrap() as usize - 1) * WRITE_BYTES;
+        assert!((max_bytes - WRITE_BYTES..=max_bytes).contains(&pending_bytes), "{pending_bytes} bytes");
+    }
 }
 
 /// A node with a slow disk exhausts its budgets, and routers still send it writes of the groups that it has led.
@@ -156,6 +171,32 @@ fn list_pending_tasks_while_the_read_budget_is_exhausted() {
         Query::ListPendingTasks { lookback_ms: 0, first_time: UnixMillis::ZERO }
     ));
     assert!(start_query(&mut cluster, Query::ListReleases));
+}
+
+#[test]
+fn bound_bytes_of_requests_that_wait_for_a_quorum() {
+    let name = "n".repeat(limits::MAX_NAME_BYTES);
+    let query = Request::Query(Box::new(Query::ReadMetadata(build_name(&name))));
+    for request in [build_read(&name, false), query] {
+        let mut cluster = TestCluster::create_with(&NODES, |config| config.read_budget_bytes = 2 << 20);
+        // The second round shows that answers free the budget.
+        for _ in 0..2 {
+            cluster.delay_packets(|packet| packet.destination != 1);
+            let request_ids = Vec::from_iter((0..4000).map(|_| cluster.send_request(1, 1, request.clone())));
+            let waiting_ids =
+                Vec::from_iter(request_ids.into_iter().filter(|&id| cluster.find_reply(id).is_none()));
+            assert!((1 << 19..=1 << 20).contains(&(waiting_ids.len() * name.len())), "{}", waiting_ids.len());
+            // The budget that one kind fills still admits a few of the other.
+            let other_request = match request {
+                Request::Read(_) => Request::Query(Box::new(Query::ListFeeds)),
+                _ => build_read(&name, false),
+            };
+            let other_id = cluster.send_request(1, 1, other_request);
+            assert_eq!(cluster.find_reply(other_id), None);
+            cluster.heal_network();
+            cluster.wait_until(|cluster| waiting_ids.iter().all(|&id| cluster.find_reply(id).is_some()));
+        }
+    }
 }
 
 #[test]
