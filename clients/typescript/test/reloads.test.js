@@ -202,9 +202,19 @@ test("reloads during unanswered requests", TEST_OPTIONS, async (context) => {
     subtest.mock.method(performance, "now", () => getTimeMs() + 60_000);
     await waitUntil("the page asks again", () => getToolState(chat) === "approval-requested");
     assert.equal(routes.postCount, 1);
+  });
+
+  await context.test("a page sends the new answer that it gets during its last lookup", async (subtest) => {
+    const { routes, chat } = await reloadAfterApproval(subtest, true);
+    const getTimeMs = performance.now.bind(performance);
+    subtest.mock.method(performance, "now", () => getTimeMs() + 60_000);
+    routes.lookupGate = createGate();
+    const lastLookup = chat.resumeStream();
+    assert.deepEqual([getToolState(chat), routes.postCount], ["approval-requested", 1]);
     await approveTool(chat);
-    await waitForText(chat, "a2");
-    assert.equal(routes.postCount, 2);
+    routes.lookupGate.resolve();
+    await lastLookup;
+    assert.deepEqual([chat.getResponseText(), routes.postCount], ["a2", 2]);
   });
 
   for (const [name, sendRequest, expectedTexts] of [

@@ -80,6 +80,8 @@ export class ChatController {
   #chunkCount = 0;
   /** Whether the chat has read a response, other than one that precedes an unanswered request. */
   #hasReadAnswer = false;
+  /** Whether the chat has asked again for the approvals of a lost request. Later approvals are new answers. */
+  #hasWithdrawnApprovals = false;
   /** A response that the route has named during the last read. It may have ended since. */
   #laterStream: Stream | undefined;
   /** Absent after the chat's first request or resumption. */
@@ -194,8 +196,8 @@ export class ChatController {
 
   /** The request that preceded a reload may not have started its response yet. */
   #scheduleLookup(options: ChatRequestOptions): void {
-    this.#updateApprovals();
     const [delayMs, operationCount] = [this.history.getPollDelayMs(), this.#operationCount];
+    this.#updateApprovals();
     if (delayMs === undefined) return;
     startBackgroundTimer(() => {
       if (operationCount === this.#operationCount && !this.#isStopped())
@@ -206,6 +208,8 @@ export class ChatController {
   /** Shows the approvals of that request until it counts as lost. The user must then answer again. */
   #updateApprovals(): void {
     const [{ chat }, isApprovalShown] = [this.binding, this.history.hasPendingApproval()];
+    if (this.#hasWithdrawnApprovals) return;
+    this.#hasWithdrawnApprovals = !isApprovalShown;
     const messages = chat.messages.map((message) => this.history.setApprovalState(message, isApprovalShown));
     if (messages.some((message, index) => message !== chat.messages[index])) chat.messages = messages;
   }
