@@ -1,3 +1,5 @@
+**Status: open** for an idle producer without a `with` block, and otherwise fixed.
+
 # A read failed a running Python producer after one of its callers was cancelled
 
 **Found by** an independent tester (a model), with real processes.
@@ -22,4 +24,7 @@ of those would wait for each other.
 **Cost.** Such a read takes at least 50 ms, the polling interval. If the producer is in use and its append stalls, the read fails at its own retry timeout. An idle producer
 without a block looks like a dropped one, and a read still fails it if its cancelled append takes over 1 s.
 
-**Tests.** `test_read_waits_for_cancelled_append`, `test_read_never_excludes_producer_in_use` and `test_read_excludes_append_of_stopped_event_loop` in `test_cancellation.py`.
+A producer could also count as in use while another task that has passed it a value is alive. That was not built. On Python 3.11 `wait_for` makes every caller such a task, so a program that
+gives up on a stalled append would again wait for the retry timeout. A complete fix must resume the producer after the barrier unless a successor has continued, as Rust does.
+
+**Tests.** `test_read_does_not_fail_idle_producer_of_another_task` is expected to fail. The others are `test_read_waits_for_cancelled_append`, `test_read_never_excludes_producer_in_use` and `test_read_excludes_append_of_stopped_event_loop` in `test_cancellation.py`.

@@ -42,7 +42,8 @@ the page adds the question, and removes what an edit has replaced.
 
 - The route ignores `finished=true`. A page then has the same inputs as after a request that never arrived, and its only other action is the `POST`, which would run twice. So no client can fix this.
 - The response regenerates one that this tab has not read. Their headers are equal, so the page could show the replaced answer, and shows neither. The replaced message's ID would
-  separate them only if the route sets it. A test of this case is marked `todo`.
+  separate them only if the route sets it. A flag in the header would not separate two regenerations. A lookup of the previous response before each such `POST` would, but it delays that
+  request, and a reload during the lookup would lose it. None of these was built. A test of this case is marked `todo`.
 
 ## What the restored reloads found
 

@@ -1,3 +1,5 @@
+**Status: open** for a crash of the route, and otherwise fixed.
+
 # With `claimResponse`, the retry of a step got its failed response
 
 **Found by** an independent tester (a model), with the AI SDK's `streamText` and a mock model.
@@ -13,4 +15,7 @@ refusal renews nothing. The writer timeout defaults to 60 s. The manual's route 
 **Cost.** A repeated request downloads the response so far. After a crash of the route, a retry still waits for the writer timeout. Until then the route may only be slow, and an earlier
 takeover could run an approved tool twice.
 
-**Tests.** `a step runs again after a failure, a cancellation or an error` and `a claim has a writer timeout by default` in `claims.test.js`.
+That retry then shows the failure, and the next one runs the step. It could instead wait inside `claimResponse` until the claimant writes or fails. That was not built: it would hold a
+`POST` for 60 s, which is a common limit of proxies and serverless routes, and would cover only a crash before the first chunk.
+
+**Tests.** `a step runs again after a failure, a cancellation or an error` and `a claim has a writer timeout by default` in `claims.test.js`. The test of a crash is marked `todo`.

@@ -156,6 +156,24 @@ async def test_read_never_excludes_producer_in_use(
     assert await read_text(handles[1]) == "cancelled"
 
 
+@pytest.mark.xfail(reason="see journal/bugs/read-fails-running-python-producer.md", strict=True)
+async def test_read_does_not_fail_idle_producer_of_another_task(
+    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(TIMEOUT_PATH, 0)
+    monkeypatch.setattr(RUNNING_TIMEOUT_PATH, 0)
+    producer = handles[0].create_producer()
+    transport.is_delayed = lambda request: request.content == b"cancelled"
+    await producer.append("first ")
+    await transport.cancel_append(producer)
+    read = asyncio.create_task(read_text(handles[1]))
+    await asyncio.wait([read], timeout=5)
+    transport.release.set()
+    await read
+    await producer.append(" later")
+    assert await read_text(handles[1]) == "first cancelled later"
+
+
 @pytest.mark.parametrize("is_bound", [True, False])
 async def test_read_excludes_append_of_stopped_event_loop(
     endpoints: list[str], handles: tuple[AsyncStream, AsyncStream], is_bound: bool

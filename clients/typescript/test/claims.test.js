@@ -70,6 +70,17 @@ test("claims of responses", TEST_OPTIONS, async (context) => {
     assert.equal((await stream.getMetadata()).writerTimeoutSeconds, 60);
   });
 
+  await context.test(
+    "the first retry after a crash of the route runs the step",
+    { todo: "see journal/bugs/retry-gets-failed-response.md" },
+    async () => {
+      await claimResponse(new Client({ endpoints }), "crashed/", buildRequest(1), {
+        writerTimeoutSeconds: 5,
+      });
+      assert.ok((await claim("crashed/", buildRequest(1))).producer);
+    },
+  );
+
   await context.test("questions, regenerations and other outputs get their own", async () => {
     const [send, regeneration] = [
       { messages: [question] },
