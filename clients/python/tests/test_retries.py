@@ -4,6 +4,7 @@ import asyncio
 import socket
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 
 import aiohttp
@@ -12,6 +13,7 @@ import pytest
 from support import NODE_HEADERS
 
 from tailwater import AsyncClient, AsyncStream, RetryPolicy, TailwaterError, _cluster, _connection, _retry
+from tailwater._retry_window import RetryWindow
 from tailwater._transport import AiohttpTransport, Request
 
 pytestmark = pytest.mark.anyio
@@ -157,13 +159,72 @@ async def test_repeat_large_appends_one_at_a_time_after_timeout() -> None:
     assert (early_retries, len(stored_sequences)) == ([], 5)
 
 
+async def test_limit_bytes_of_many_producers_after_timeout() -> None:
+    attempted_paths: set[str] = set()
+    retry_count, early_retry_count, has_acknowledgement = 0, 0, False
+
+    async def fail_first_attempts(request: httpx.Request) -> None:
+        nonlocal retry_count, early_retry_count, has_acknowledgement
+        if "producer-seq" not in request.headers:
+            return
+        if request.url.path not in attempted_paths:
+            attempted_paths.add(request.url.path)
+            raise TimeoutError
+        retry_count += 1
+        early_retry_count += not has_acknowledgement
+        await asyncio.sleep(0 if has_acknowledgement else 0.5)
+        has_acknowledgement = True
+
+    async with create_client(fail_first_attempts) as client:
+        producers = [client.get_stream(str(index)).create_producer() for index in range(20)]
+        await asyncio.gather(*(producer.append(bytes(600_000)) for producer in producers))
+    assert (early_retry_count, retry_count) == (1, 20)
+
+
+async def test_count_only_waits_without_progress_against_retry_timeout() -> None:
+    admitted_indexes: asyncio.Queue[int] = asyncio.Queue()
+    window = RetryWindow(admitted_indexes.put_nowait)
+    states = [_retry.RetryState(timeout) for timeout in (600, 600, 0.01)]
+    for index, state in enumerate(states):
+        window.add_waiter(index, 1 << 20, state)
+    assert [await admitted_indexes.get(), await admitted_indexes.get()] == [0, 2]
+    start_time = states[1].start_time
+    window.finish_attempt(0, 1 << 20, True)
+    window.finish_attempt(2, 1 << 20, False)
+    assert await admitted_indexes.get() == 1
+    assert states[1].start_time > start_time
+
+
+async def test_fail_waiting_retries_at_closure_of_client() -> None:
+    attempted_paths: set[str] = set()
+    has_retry = asyncio.Event()
+
+    async def stall_retries(request: httpx.Request) -> None:
+        if request.url.path in attempted_paths and "producer-seq" in request.headers:
+            has_retry.set()
+            await asyncio.Event().wait()
+        if "producer-seq" in request.headers:
+            attempted_paths.add(request.url.path)
+            raise TimeoutError
+
+    async with create_client(stall_retries, "ab") as client:
+        producers = [client.get_stream(str(index)).create_producer() for index in range(4)]
+        tasks = [asyncio.create_task(producer.append(bytes(600_000))) for producer in producers]
+        await has_retry.wait()
+    errors = await asyncio.gather(*tasks, return_exceptions=True)
+    assert all(isinstance(error, TailwaterError) for error in errors)
+
+
 def test_start_retry_timeout_at_first_failure() -> None:
     state = _retry.RetryState(60, start_time=time.monotonic() - 100)
     state.take_delay(ConnectionError(), 1)
     assert not state.exceeds_timeout()
 
 
-async def test_discard_unsent_bytes_of_abandoned_request(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("body_bytes", [100_000, 1 << 20])
+async def test_discard_unsent_bytes_of_abandoned_request(
+    body_bytes: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
     def create_socket(_: object) -> socket.socket:
         connection = socket.socket()
         for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):
@@ -171,12 +232,12 @@ async def test_discard_unsent_bytes_of_abandoned_request(monkeypatch: pytest.Mon
         return connection
 
     monkeypatch.setattr(aiohttp, "TCPConnector", partial(aiohttp.TCPConnector, socket_factory=create_socket))
-    body, listener = bytes(1 << 20), create_socket(None)
+    body, listener = bytes(body_bytes), create_socket(None)
     listener.bind(("127.0.0.1", 0))
     connections: asyncio.Queue[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = asyncio.Queue()
     transport = AiohttpTransport(None)
     async with await asyncio.start_server(
-        lambda *pair: connections.put_nowait(pair), sock=listener
+        lambda *pair: connections.put_nowait(pair), sock=listener, limit=1024
     ) as server:
         url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
         request = asyncio.create_task(
@@ -186,7 +247,11 @@ async def test_discard_unsent_bytes_of_abandoned_request(monkeypatch: pytest.Mon
         await reader.readexactly(1000)
         request.cancel()
         await asyncio.wait([request])
-        assert len(await reader.read()) < len(body) * 3 // 4
+        byte_count = 0
+        with suppress(ConnectionResetError):
+            while data := await reader.read(1 << 20):
+                byte_count += len(data)
+        assert byte_count < len(body) * 3 // 4
         writer.close()
     await transport.close()
 

@@ -10,6 +10,7 @@ import type { Endpoint } from "./endpoints.js";
 import { ResponseError } from "./errors.js";
 import { parseOffset, type ResultHeaders } from "./protocol.js";
 import { isRetryable, RetryState } from "./retry.js";
+import { RetryWindow } from "./retry-window.js";
 import { CAN_SHARE_WORK } from "./runtime.js";
 import { sleep } from "./signals.js";
 import { type Transport, UPLOAD_BYTES_PER_MS } from "./transport.js";
@@ -50,6 +51,7 @@ export class Batcher {
   readonly #queues = new WeakMap<Endpoint, QueuesByToken>();
   /** A batch occupies its connection until its last result, so appends that may be slow share fewer. */
   readonly #delayedQueues = new WeakMap<Endpoint, QueuesByToken>();
+  readonly #retryWindow = new RetryWindow();
   #pendingCount = 0;
   #suspensionEndTime = 0;
 
@@ -268,6 +270,7 @@ export class Batcher {
       this.#dispatchAppend(append);
       return;
     }
+    this.#retryWindow.finishAttempt(append);
     const { source } = append;
     if (error instanceof IdleTimeoutError && append.byteCount >= MIN_UPLOAD_BYTES) {
       const hasPredecessor = (append.sequence ?? 0) > source.acknowledgedCount;
@@ -278,10 +281,19 @@ export class Batcher {
       source.uploadTimeoutCount = Math.min(append.getTimeoutCount() + 1, MAX_UPLOAD_TIMEOUT_COUNT);
     }
     append.retryState ??= new RetryState(source.connection, source.signal);
-    append.retryState.prepareRetry(error, endpoint).then(
+    this.#prepareRetry(append, append.retryState, error, endpoint).then(
       () => this.#dispatchAppend(append),
       (finalError) => this.#failAppend(append, finalError),
     );
+  }
+
+  async #prepareRetry(append: Append, state: RetryState, error: unknown, endpoint: Endpoint): Promise<void> {
+    await state.prepareRetry(error, endpoint);
+    // A keep-alive or closure must not wait behind uploads. Cloudflare's requests cannot wake each other.
+    if (!(error instanceof IdleTimeoutError) || append.byteCount === 0 || !CAN_SHARE_WORK) return;
+    await this.#retryWindow.waitForCapacity(append, state);
+    // This call throws, and ends the state `reconnecting`.
+    if (append.source.isAborted()) await state.prepareRetry(error, endpoint);
   }
 
   /** Its producer submits `append` again after its predecessors, and its retry timeout starts only then. */
@@ -298,6 +310,7 @@ export class Batcher {
   }
 
   #finishAppend(append: Append): void {
+    this.#retryWindow.finishAttempt(append);
     this.#pendingCount--;
     append.source.pendingCount--;
     append.source.onActivity?.();

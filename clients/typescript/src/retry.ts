@@ -76,7 +76,16 @@ export class RetryState {
   }
 
   exceedsTimeout(delayMs: number): boolean {
-    return performance.now() + delayMs - this.#startTime > this.timeoutMs;
+    return delayMs > this.getRemainingMs();
+  }
+
+  getRemainingMs(): number {
+    return this.#startTime + this.timeoutMs - performance.now();
+  }
+
+  /** Excludes `durationMs` from the time that the retries have taken. */
+  extendTimeout(durationMs: number): void {
+    this.#startTime += durationMs;
   }
 
   reportSuccess(): void {

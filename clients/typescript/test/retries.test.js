@@ -6,6 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "@tailwater/client";
 import { TailwaterChatTransport } from "@tailwater/client/ai-sdk";
 import { AbstractChat } from "ai";
+import { runInVirtualTime } from "./ai-sdk/simulation.js";
 import { createMemoryChat } from "./memory-chat.js";
 import { collectText, createGate, LOOKUP_HEADERS, TEST_OPTIONS, waitUntil } from "./support.js";
 
@@ -171,25 +172,62 @@ test("large appends that have timed out are repeated one at a time", TEST_OPTION
   assert.deepEqual([earlyRetries, storedCount], [[], 5]);
 });
 
-test("large batches that have timed out are repeated one at a time", {
-  ...TEST_OPTIONS,
-  todo: "see journal/bugs/slow-uplink-fails-producers.md",
-}, async () => {
-  const gate = createGate();
-  let [activeCount, peakRetryCount, hasTimedOut] = [0, 0, false];
-  const fetch = async (url, { signal }) => {
+/** Returns a `fetch` whose concurrent uploads share `bytesPerMs` equally. It follows virtual time. */
+function createSharedLink(bytesPerMs) {
+  const [uploads, tickMs] = [new Set(), 50];
+  let timer;
+  const transferBytes = () => {
+    const byteCount = (bytesPerMs * tickMs) / uploads.size;
+    for (const upload of uploads) {
+      upload.remainingBytes -= byteCount;
+      if (upload.remainingBytes <= 0 && uploads.delete(upload)) upload.resolve();
+    }
+    timer = uploads.size > 0 ? setTimeout(transferBytes, tickMs) : undefined;
+  };
+  return async (url, { body, signal }) => {
+    if (url.includes("/v1/routes")) return buildRefusal(404, "not_found");
+    if (!body?.length) return buildSuccess();
+    await new Promise((resolve) => {
+      const upload = { remainingBytes: body.length, resolve };
+      uploads.add(upload);
+      signal.addEventListener("abort", () => uploads.delete(upload));
+      if (!timer) timer = setTimeout(transferBytes, tickMs);
+    });
     if (!url.endsWith("/v1/batch")) return buildSuccess();
-    activeCount++;
-    if (hasTimedOut) peakRetryCount = Math.max(peakRetryCount, activeCount);
-    signal.addEventListener("abort", () => activeCount--);
-    return gate;
+    const items = new TextDecoder().decode(body).match(/"producer-seq"/g);
+    const buildLine = (_, index) =>
+      `{"index":${index},"status":200,"stream-next-offset":"${formatOffset(1)}"}\n`;
+    return new Response(items.map(buildLine).join(""));
   };
-  const onRetry = () => {
-    hasTimedOut = true;
-  };
-  const client = new Client({ endpoints, idleTimeoutMs: 200, retryTimeoutMs: 500, fetch, onRetry });
-  const appendValue = (_, index) =>
-    client.getStream(`${index}`).createProducer().append(new Uint8Array(25_000));
-  await Promise.allSettled(Array.from({ length: 200 }, appendValue));
-  assert.equal(peakRetryCount, 1);
+}
+
+/** Appends one value with each producer. Returns the error codes, and the virtual time of the last result. */
+async function appendOverSharedLink(bytesPerMs, producerCount, byteCount) {
+  let outcome;
+  await runInVirtualTime(async () => {
+    const client = new Client({ endpoints, fetch: createSharedLink(bytesPerMs) });
+    const appendValue = (_, index) =>
+      client.getStream(`${index}`).createProducer().append(new Uint8Array(byteCount));
+    const results = await Promise.allSettled(Array.from({ length: producerCount }, appendValue));
+    outcome = {
+      codes: results.flatMap(({ reason }) => (reason ? reason.code : [])),
+      timeMs: performance.now(),
+    };
+  });
+  return outcome;
+}
+
+for (const [producerCount, byteCount] of [
+  [200, 25_000],
+  [16, 1 << 20],
+]) {
+  test(`${producerCount} producers share a link of 400 kbit/s`, TEST_OPTIONS, async () => {
+    assert.deepEqual((await appendOverSharedLink(50, producerCount, byteCount)).codes, []);
+  });
+}
+
+test("the retry timeouts of waiting appends do not add up on a dead link", TEST_OPTIONS, async () => {
+  const { codes, timeMs } = await appendOverSharedLink(0, 200, 25_000);
+  assert.deepEqual(codes, Array(200).fill("retry_timeout"));
+  assert.ok(timeMs < 120_000, `the last append has failed after ${timeMs} ms of virtual time`);
 });

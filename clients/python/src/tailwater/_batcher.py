@@ -32,6 +32,7 @@ from ._retry import (
     is_retryable,
     is_timeout,
 )
+from ._retry_window import RetryWindow
 from ._routing import Route
 from ._transport import Request, Response
 
@@ -166,6 +167,7 @@ class Batcher:
         self._last_item_count = 0
         self._next_batch_time = 0.0
         self._retry_timers: dict[Append, asyncio.TimerHandle] = {}
+        self._retry_window = RetryWindow(self._enqueue_append)
 
     def send_append(self, append: Append) -> None:
         """Retries `append` until it has an outcome."""
@@ -176,6 +178,7 @@ class Batcher:
         """For a closed client, whose event loop may run no further timers. Producers then start barriers."""
         for append in list(self._retry_timers):
             self._end_backoff(append)
+        self._retry_window.admit_all_waiters()
         while self._queues:
             for append in self._queues.popitem()[1]:
                 self._fail_append(append, TailwaterError("client_closed", "the client is closed"))
@@ -306,6 +309,7 @@ class Batcher:
             self._cluster.routes.record_leader(append.head.connection.routed_name, route_key)
         append.response_headers = headers
         append.head.connection.record_success(append.retry_state)
+        self._retry_window.finish_attempt(append, len(append.body), True)
         self.unfinished_count -= 1
         append.record_outcome()
 
@@ -313,6 +317,7 @@ class Batcher:
         if append.try_adopt_barrier(error):
             self._enqueue_append(append)
             return
+        self._retry_window.finish_attempt(append, len(append.body), False)
         if not isinstance(error, Exception):
             error = TailwaterError("producer_closed", "a request was cancelled")
         if is_timeout(error) and append.is_large():
@@ -330,19 +335,28 @@ class Batcher:
         except Exception as permanent_error:
             self._fail_append(append, permanent_error)
             return
+        # A closure must not wait behind uploads.
+        needs_capacity = is_timeout(error) and len(append.body) > 0
         if delay:
             self._retry_timers[append] = asyncio.get_running_loop().call_later(
-                delay, self._end_backoff, append
+                delay, self._end_backoff, append, needs_capacity
             )
+        else:
+            self._start_retry(append, needs_capacity)
+
+    def _end_backoff(self, append: Append, needs_capacity: bool = False) -> None:
+        self._retry_timers.pop(append).cancel()
+        self._start_retry(append, needs_capacity)
+
+    def _start_retry(self, append: Append, needs_capacity: bool) -> None:
+        if needs_capacity and append.retry_state and not self._cluster.is_closed:
+            self._retry_window.add_waiter(append, len(append.body), append.retry_state)
         else:
             self._enqueue_append(append)
 
-    def _end_backoff(self, append: Append) -> None:
-        self._retry_timers.pop(append).cancel()
-        self._enqueue_append(append)
-
     def _fail_append(self, append: Append, error: Exception) -> None:
         append.error = error
+        self._retry_window.finish_attempt(append, len(append.body), False)
         append.head.connection.abandon_retries(append.retry_state)
         self.unfinished_count -= 1
         append.record_outcome()

@@ -3,19 +3,24 @@
 import asyncio
 import io
 import math
+import socket
 import ssl
+import struct
 import urllib.request
 from collections import Counter
 from collections.abc import AsyncIterator, Mapping
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from typing import Literal
 
 import aiohttp
 import httpx
+from aiohttp.abc import AbstractStreamWriter
+from aiohttp.http import StreamWriter
 from yarl import URL
 
-MAX_BUFFERED_BODY_BYTES = 256 * 1024
+# The unsent bytes of a smaller body are not worth the CPU time of an `UploadPayload`.
+MIN_UPLOAD_PAYLOAD_BYTES = 4096
 
 RequestClass = Literal["producer", "write", "read"]
 """Requests other than appends wait only behind those of their own class.
@@ -61,6 +66,28 @@ class Response:
         return b"".join([chunk async for chunk in self.chunks])
 
 
+class UploadPayload(aiohttp.BytesIOPayload):
+    """After a timeout, aiohttp and the kernel still send what they have buffered.
+
+    On a slow link, such abandoned attempts would compete with their retries.
+    """
+
+    _socket: socket.socket | None = None
+
+    async def write_with_length(self, writer: AbstractStreamWriter, content_length: int | None) -> None:
+        if isinstance(writer, StreamWriter) and writer.transport:
+            self._socket = writer.transport.get_extra_info("socket")
+        await super().write_with_length(writer, content_length)
+
+    def discard_unsent_bytes(self) -> None:
+        """Resets the connection, which may already be closed."""
+        if self._socket:
+            # The socket of a uvloop transport has no `shutdown`, but its duplicate has.
+            with suppress(OSError), self._socket.dup() as duplicate:
+                duplicate.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                duplicate.shutdown(socket.SHUT_RDWR)
+
+
 class AiohttpTransport:
     """The default transport. journal/python-client.md compares the libraries."""
 
@@ -77,13 +104,15 @@ class AiohttpTransport:
         """`head_timeout` limits the time until the response's head, and `idle_timeout` each later read."""
         url = URL(base_url + request.target, encoded=True)
         session = self._acquire_session(base_url)
+        is_upload = len(request.body) >= MIN_UPLOAD_PAYLOAD_BYTES
+        upload = UploadPayload(io.BytesIO(request.body)) if is_upload else None
         try:
             async with asyncio.timeout(head_timeout):
                 response = await session.request(
                     request.method,
                     url,
                     headers=request.headers,
-                    data=build_payload(request.body),
+                    data=upload or request.body or None,
                     proxy=self._select_proxy(url) if self._proxies else None,
                     timeout=aiohttp.ClientTimeout(
                         sock_read=None if math.isinf(idle_timeout) else idle_timeout
@@ -93,6 +122,7 @@ class AiohttpTransport:
                     # A followed redirect can turn an append into a successful GET.
                     allow_redirects=False,
                 )
+            upload = None
             async with response:
                 yield Response(response.status, response.headers, response.content.iter_any())
         except (aiohttp.ClientError, OSError) as error:
@@ -102,6 +132,9 @@ class AiohttpTransport:
             # The `repr` of an aiohttp error can include the request's Authorization header.
             raise NetworkError(f"{url.host}:{url.port}: {type(error).__name__} {error}") from error
         finally:
+            # aiohttp does not reuse the connection of a request without a response.
+            if upload:
+                upload.discard_unsent_bytes()
             await self._release_session(base_url, session)
 
     def _acquire_session(self, base_url: str) -> aiohttp.ClientSession:
@@ -129,14 +162,6 @@ class AiohttpTransport:
     async def close(self) -> None:
         for session in list(self._request_counts):
             await session.close()
-
-
-def build_payload(body: bytes) -> bytes | io.BytesIO | None:
-    """aiohttp writes a file in parts, but buffers all of `bytes`, and sends them even after a timeout.
-
-    On a slow link, such an abandoned attempt would compete with its retry.
-    """
-    return io.BytesIO(body) if len(body) > MAX_BUFFERED_BODY_BYTES else body or None
 
 
 class HttpxTransport:
