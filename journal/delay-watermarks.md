@@ -48,4 +48,7 @@ A refusal is no such wait, because its client can retry without end.
 ## Costs and limits
 
 While a node is delayed, the shard's timers fire up to 0.7 s plus a round trip late. If it stays silent, they are up to 25 s late, because a paused or cut-off node
-[looks like a crashed one](bugs/undetectable-stream-use.md). An entry's time needs two more comparisons. The cost of the probes in a large cluster was not measured.
+[looks like a crashed one](bugs/undetectable-stream-use.md). An entry's time needs two more comparisons.
+
+On four idle processes with two workers each, the probes raised a node's CPU use from 2.8% to 3.5% of a core. Their cost in a large cluster was not measured. TTLs of 4 s ended up to 0.8 s after those 4 s without a fault,
+4.8 s after one node's SIGKILL or SIGTERM, and 22 s after its SIGSTOP. Those are single runs of the dev profile on a busy machine.

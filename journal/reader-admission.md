@@ -86,3 +86,8 @@ the heads, tasks and timers of 37,000 requests come first, and only the heads co
 | The same, with fewer signatures while watches wait | 0.32-0.36 s, within the noise |
 
 So an opened tail is no cheaper than before, and a watched one costs one more read. An HS256 token needs no queue.
+
+## The long timeout after a refused connection
+
+After a node has ended or refused a tail, the Python and TypeScript clients and the generator wait their idle timeout for the next response. A refused connection does not reset that. With a mock, a Python reader waited
+30 s for a silent node and then 4 s for the next, both with and without a refusal before. That stays: a stopped node refuses the first retry in every rolling restart, and the next node then holds the request.

@@ -20,7 +20,8 @@ Since the runs below, it counts [only if it has waited for memory](slow-upload-s
 | With the first fix | 2 | 374-377 MiB | 26 and 34 s |
 | With both | 12 | 358-385 MiB | 18-28 s |
 
-The full run then passed at its first attempt, with a peak of 398 MiB. In one of the two runs with only the first fix, 371 of the 3,000 writer timeouts before the bursts were late. That was not examined.
+The full run then passed at its first attempt, with a peak of 398 MiB. In one of the two runs with only the first fix, 371 of the 3,000 writer timeouts before the bursts were late. That is about the share of one of the eight shards, whose groups
+[pause](../service-clock.md) for the length of a stall plus 2.5 s, but no log shows one. It did not repeat in 10 bursts at cfbf1cb4 or 5 later ones, on three cores beside up to 24 busy loops.
 
 **Failed attempt.** Sending a refusal before discarding the rest of its body did not reduce the client's uploads of 17 to 20 GB, or its stalls.
 
