@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tailwater_node::RecoveryError;
 use tailwater_raft::get_epoch;
 use tailwater_router::RouteError;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
@@ -133,15 +134,23 @@ async fn run_client(client: Client, history: Rc<History>) {
     }
 }
 
-/// Repeats the command until it has nothing left to do. The operator knows which nodes are lost.
-async fn run_operator(cluster: &Cluster, lost_nodes: &[NodeId]) {
+/// Repeats the command until it has nothing left to do. The operator knows which nodes are lost, and calls
+/// `replace_lost_nodes` if the command demands that they start on empty disks.
+async fn run_operator(cluster: &Cluster, lost_nodes: &[NodeId], mut replace_lost_nodes: impl FnMut()) {
     let deadline = Instant::now() + 2 * RECOVERY_TIMEOUT;
     loop {
         sleep(RETRY_DELAY).await;
         verify!(CHECK, Instant::now() < deadline, "the recovery did not finish");
         let Some(process) = draw_element(cluster.list_serving_processes()) else { continue };
         let node = process.get_node().clone();
-        let Some(Ok(plan)) = process.run(async move { node.plan_recovery().await }).await else { continue };
+        let plan = match process.run(async move { node.plan_recovery().await }).await {
+            Some(Ok(plan)) => plan,
+            Some(Err(RecoveryError::DisputedPosition(_))) => {
+                replace_lost_nodes();
+                continue;
+            }
+            _ => continue,
+        };
         if plan.unreachable_nodes.iter().any(|node| !lost_nodes.contains(node)) {
             continue;
         }
@@ -189,7 +198,7 @@ async fn lose_quorum(cluster: &Rc<Cluster>, survivor_copy: SurvivorCopy) {
     // A leader that is cut off keeps entries that the others overwrite.
     let isolation = draw_chance(0.6).then(|| cluster.isolate_node(survivor.id));
     sleep(draw_duration(100, 5000)).await;
-    let outages: Vec<_> = lost_machines.iter().map(Machine::hold_down).collect();
+    let mut outages: Vec<_> = lost_machines.iter().map(Machine::hold_down).collect();
     for machine in &lost_machines {
         if draw_chance(0.5) { machine.cut_power() } else { machine.kill_process() }
     }
@@ -203,9 +212,16 @@ async fn lose_quorum(cluster: &Rc<Cluster>, survivor_copy: SurvivorCopy) {
         cluster.faults_ended.raise();
         std::future::pending().await
     };
+    let replace_lost_nodes = || {
+        for (machine, _outage) in lost_machines.iter().zip(outages.drain(..)) {
+            count_path("operator replaces a lost node before the recovery");
+            machine.replace_drive(Drive::default());
+            machine.require_distrust();
+        }
+    };
     tokio::select! {
         biased;
-        () = run_operator(cluster, &lost_nodes) => {}
+        () = run_operator(cluster, &lost_nodes, replace_lost_nodes) => {}
         () = end_faults_later => {}
     }
     if copies_survivor || draw_chance(0.5) {
@@ -213,7 +229,9 @@ async fn lose_quorum(cluster: &Rc<Cluster>, survivor_copy: SurvivorCopy) {
         cluster.clone().spawn_fault(async move { move_and_return(&cluster, &survivor).await });
     }
     sleep(draw_duration(10, 8000)).await;
-    if let Some(machine) = draw_element(&lost_machines).filter(|_| is_majority && draw_chance(0.3)) {
+    if let Some(machine) =
+        draw_element(&lost_machines).filter(|_| is_majority && draw_chance(0.3) && !outages.is_empty())
+    {
         machine.replace_drive(Drive::default());
         machine.require_distrust();
     }
@@ -300,7 +318,7 @@ async fn run_recovery(survivor_copy: SurvivorCopy, has_feeds: bool) {
     lose_quorum(&cluster, survivor_copy).await;
     cluster.end_faults().await;
     // A wiped node, or a reboot while nodes were lost, can have stopped further groups.
-    run_operator(&cluster, &[]).await;
+    run_operator(&cluster, &[], || ()).await;
     if has_feeds {
         FeedWorkload::remove_blocked_feed(&cluster).await;
     }
