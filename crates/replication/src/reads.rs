@@ -228,6 +228,9 @@ impl Group {
                 context.request_checkpoint();
                 context.send_reply(read.requester, Reply::Refused(Unavailability::StorageUnavailable));
             }
+            Ok(ReadPlan::Unavailable) => {
+                context.send_reply(read.requester, Reply::Refused(Unavailability::StorageUnavailable));
+            }
             Ok(ReadPlan::NeedsArchive) => {
                 self.wait_for_lookup(read.request.name.clone(), LookupRequest::Read(read), context);
             }

@@ -4,7 +4,7 @@
 //! another byte. A stream's ID tells its epoch, so each is closed when it is next used, without a scan.
 
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
-use tailwater_types::{CloseReason, EventKind, StreamId, StreamInfo, Visibility};
+use tailwater_types::{CloseReason, ClusterVersion, EventKind, StreamId, StreamInfo, Visibility};
 
 use crate::header::{GroupHeader, STREAM_IDS_PER_EPOCH};
 use crate::rows::StreamRow;
@@ -28,6 +28,19 @@ impl GroupHeader {
     /// Returns the highest stream ID of the earlier epochs, those of a restored cluster's source included.
     pub(crate) fn get_epoch_base(&self) -> u64 {
         (u64::from(self.restore.used_epoch_count.unwrap_or(0)) + u64::from(self.epoch)) * STREAM_IDS_PER_EPOCH
+    }
+
+    /// Returns the lowest metadata version and creation token of this epoch. Unlike [`Self::get_epoch_base`], it differs
+    /// between two recoveries that have used one epoch.
+    pub(crate) fn get_epoch_start(&self) -> u64 {
+        self.get_epoch_base().max(self.epoch_start_id.0)
+    }
+
+    pub(crate) fn reserve_stream_ids(&mut self, last_id: StreamId) {
+        self.last_stream_id = self.last_stream_id.max(last_id);
+        if self.is_active(ClusterVersion::RELEASE_0_4_REPAIRS) {
+            self.epoch_start_id = self.epoch_start_id.max(last_id);
+        }
     }
 
     /// Returns whether `epoch` is a later one, and was therefore started.

@@ -293,7 +293,7 @@ impl Group {
             }
             Command::SaveServiceTime => true,
             Command::ReserveStreamIds(last_id) => {
-                self.header.last_stream_id = self.header.last_stream_id.max(*last_id);
+                self.header.reserve_stream_ids(*last_id);
                 true
             }
             Command::StartEpoch { epoch } => self.header.start_epoch(*epoch),
@@ -321,6 +321,9 @@ impl Group {
     ) -> Result<ReadPlan, RowMiss> {
         let slot = self.find_stream_slot(cache, &request.name);
         match cache.get_row(slot) {
+            Row::Stream(Some(stream)) if self.header.is_regressed_partition(stream) => {
+                Ok(ReadPlan::Unavailable)
+            }
             Row::Stream(Some(stream)) if self.header.is_regressed(stream) => {
                 Ok(ReadPlan::Propose(Command::Renew { name: request.name.clone() }))
             }

@@ -90,6 +90,9 @@ pub struct GroupHeader {
     /// version on. See [`Self::may_lack_receipt_index`].
     #[serde(skip)]
     pub last_unindexed_stream_id: StreamId,
+    /// The ID in the last [`crate::Command::ReserveStreamIds`]. Set and encoded from [`ClusterVersion::RELEASE_0_4_REPAIRS`] on.
+    #[serde(skip)]
+    pub epoch_start_id: StreamId,
 }
 
 /// The fields that a header has at every cluster version.
@@ -105,6 +108,15 @@ impl Serialize for GroupHeader {
         let gated_fields = (BorrowedBaseFields(self), self.last_update_time, self.content_sum);
         match self.is_active(ClusterVersion::FIRST_GATED) {
             false => BorrowedBaseFields(self).serialize(serializer),
+            true if self.is_active(ClusterVersion::RELEASE_0_4_REPAIRS) => (
+                gated_fields,
+                &self.feeds,
+                &self.archive,
+                self.segment_checksums,
+                self.last_unindexed_stream_id,
+                self.epoch_start_id,
+            )
+                .serialize(serializer),
             true if self.is_active(ClusterVersion::RELEASE_0_4_FINAL) => (
                 gated_fields,
                 &self.feeds,
@@ -160,6 +172,9 @@ impl<'de> Visitor<'de> for HeaderVisitor {
         }
         if header.is_active(ClusterVersion::RELEASE_0_4_FINAL) {
             header.last_unindexed_stream_id = parts.next_element()?.ok_or_else(report_end)?;
+        }
+        if header.is_active(ClusterVersion::RELEASE_0_4_REPAIRS) {
+            header.epoch_start_id = parts.next_element()?.ok_or_else(report_end)?;
         }
         Ok(header)
     }

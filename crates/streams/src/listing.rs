@@ -175,7 +175,7 @@ impl RowScan {
             name: decode_name(key)?,
             info: row.get_current_info(self.last_regressed_id),
             update_time,
-            metadata_version: row.get_metadata_version(self.epoch_base),
+            metadata_version: row.get_metadata_version(self.epoch_start),
             attributes: ByteString::new(),
         };
         Ok(Some(Candidate {

@@ -35,9 +35,9 @@ pub(crate) struct AttributesRow<'a> {
 
 impl StreamRow {
     /// A forced recovery or a restore can lose updates, so each epoch starts above the versions of the earlier ones.
-    pub fn get_metadata_version(&self, epoch_base: u64) -> MetadataVersion {
+    pub fn get_metadata_version(&self, epoch_start: u64) -> MetadataVersion {
         let stored_version = self.extension.as_ref().map(|extension| extension.suffix.metadata_version);
-        stored_version.unwrap_or_default().max(MetadataVersion(epoch_base))
+        stored_version.unwrap_or_default().max(MetadataVersion(epoch_start))
     }
 
     pub fn get_attributes_location(&self) -> Option<AttributesLocation> {
@@ -67,7 +67,7 @@ impl Transition<'_> {
         update: &MetadataUpdate,
     ) -> Result<Outcome, StreamError> {
         let stream = self.find_visible_stream(row)?;
-        let current_version = stream.get_metadata_version(self.header.get_epoch_base());
+        let current_version = stream.get_metadata_version(self.header.get_epoch_start());
         if update.expected_version != current_version {
             return Err(StreamError::StaleMetadataVersion(current_version));
         }
@@ -109,7 +109,7 @@ impl Transition<'_> {
     }
 
     fn raise_metadata_version(&self, stream: &mut StreamRow) -> MetadataVersion {
-        let version = MetadataVersion(stream.get_metadata_version(self.header.get_epoch_base()).0 + 1);
+        let version = MetadataVersion(stream.get_metadata_version(self.header.get_epoch_start()).0 + 1);
         stream.extension.get_or_insert_default().suffix.metadata_version = version;
         version
     }

@@ -85,7 +85,7 @@ pub(crate) struct RowScan {
     pub(crate) first_deadline: FirstDeadline,
     first_uncommitted_segment: SegmentId,
     pub(crate) last_regressed_id: u64,
-    pub(crate) epoch_base: u64,
+    pub(crate) epoch_start: u64,
     /// Whether a listing has deleted and expired streams.
     pub(crate) includes_deleted: bool,
     /// The keys that the query scans.
@@ -196,7 +196,7 @@ pub(crate) fn plan_query(
         first_deadline: FirstDeadline::default(),
         first_uncommitted_segment,
         last_regressed_id: header.get_last_regressed_id(),
-        epoch_base: header.get_epoch_base(),
+        epoch_start: header.get_epoch_start(),
         includes_deleted: matches!(query, Query::ListStreams { includes_deleted: true, .. }),
         key_range,
         unsaved_rows: RowWrites::default(),

@@ -29,6 +29,8 @@ pub enum ReadPlan {
     NeedsArchive,
     /// The page has changed in memory. The next checkpoint fails too, unless it has already saved the right bytes.
     Corrupt(MemoryCorruption),
+    /// The stream is a feed's partition that its leader is about to replace. The reader must retry.
+    Unavailable,
 }
 
 /// A page whose first bytes must be read off the shard.

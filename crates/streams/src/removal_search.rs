@@ -39,7 +39,7 @@ impl GroupHeader {
         let round = &self.erasure.segments;
         let first_segment = if self.erasure.phase == ErasurePhase::Markers { round.end } else { round.start };
         // A forced recovery or a restore can lose the removals of earlier epochs.
-        let is_complete = creation_token.0 >= self.get_epoch_base()
+        let is_complete = creation_token.0 >= self.get_epoch_start()
             && (first_segment..=self.open_segment).contains(&start.0);
         // The range starts after the trims of its first stream, which can fill a page.
         let end = keys::build_tombstone_prefix((SegmentId(self.open_segment.0 + 1), StreamId(0)));

@@ -104,7 +104,7 @@ impl GroupHeader {
         };
         let barrier_index = stream_id.and(row).map(StreamRow::get_barrier_index);
         let metadata_version =
-            stream_id.and(row).map(|stream| stream.get_metadata_version(self.get_epoch_base()));
+            stream_id.and(row).map(|stream| stream.get_metadata_version(self.get_epoch_start()));
         NameState {
             stream_id,
             creation_token,
@@ -152,7 +152,7 @@ impl GroupHeader {
         let current_token = self.describe_name(row).creation_token;
         // A forced recovery or a restore can lose the removals of earlier epochs.
         token != current_token
-            && (!(self.get_epoch_base()..current_token.0).contains(&token.0)
+            && (!(self.get_epoch_start()..current_token.0).contains(&token.0)
                 || self.may_have_removal(|history| history.find_bound(name).stream_id > token))
     }
 }

@@ -104,6 +104,14 @@ impl GroupHeader {
         self.feeds.as_ref().is_some_and(|state| state.owns_row(name, row))
     }
 
+    /// Returns whether `stream` is a partition from before a forced recovery, which [`FeedTask::Maintain`] replaces.
+    #[inline]
+    pub(crate) fn is_regressed_partition(&self, stream: &StreamRow) -> bool {
+        let mut partitions = self.feeds.iter().flat_map(|state| &state.partitions);
+        stream.stream_id.0 <= self.get_last_regressed_id()
+            && partitions.any(|partition| partition.stream_id == stream.stream_id)
+    }
+
     /// Passes each task that is due at the wall-clock `time` to `visit`.
     pub fn visit_feed_tasks<'a>(
         &'a self,

@@ -457,6 +457,9 @@ fn start_new_incarnation_with_gap_after_recovery_of_the_partition() {
     assert!(source.list_tasks().contains(&FeedTask::Maintain(source.serial, &parse_name(PARTITION))));
     let entries = source.read_outbox(1, 0);
     assert_eq!(source.deliver_entries(&entries), Outcome::Rejected(StreamError::NotFound));
+    // The old stream would answer a saved offset with 400, and a read from its start with its closure.
+    let plan = source.replica.read_page(&build_read(PARTITION, ReadStart::Beginning, u32::MAX));
+    assert_eq!(plan, ReadPlan::Unavailable);
     source.maintain_partition();
     source.drain_outbox(1);
     assert_eq!(source.list_kinds(), ["Gap", "Created"]);

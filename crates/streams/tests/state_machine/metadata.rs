@@ -179,6 +179,45 @@ fn refuse_the_versions_of_earlier_epochs() {
     ));
 }
 
+/// A bucket that is restored from a backup hands out an epoch again.
+#[test]
+fn refuse_versions_and_creation_tokens_of_another_recovery_with_the_same_epoch() {
+    let recover_backup = |random_number| {
+        let mut replica = create_replica();
+        replica.execute_command(Command::ActivateVersion(ClusterVersion::RELEASE_0_4_REPAIRS));
+        replica.execute_command(build_create("user/1", Expiry::Retention));
+        replica.execute_command(Command::StartEpoch { epoch: 1 });
+        replica.execute_command(Command::ReserveStreamIds(choose_epoch_start_id(1, random_number)));
+        replica.write_checkpoint();
+        replica.reopen_group();
+        replica
+    };
+    let describe_name =
+        |replica: &mut Replica, name| match replica.plan_query(&Query::DescribeName(parse_name(name))) {
+            QueryPlan::Ready(Answer::Name(state)) => state,
+            plan => panic!("{plan:?}"),
+        };
+    let [mut discarded, mut current] = [1000, 2000].map(recover_backup);
+    let version = describe_name(&mut discarded, "user/1").metadata_version.unwrap();
+    let outcome = execute_operation(&mut current, "user/1", build_update(version.0, "{}", Expiry::Retention));
+    let Outcome::Rejected(StreamError::StaleMetadataVersion(version)) = outcome else {
+        panic!("{outcome:?}")
+    };
+    let outcome = execute_operation(&mut current, "user/1", build_update(version.0, "{}", Expiry::Retention));
+    assert!(!matches!(outcome, Outcome::Rejected(_)), "{outcome:?}");
+
+    let tokens =
+        [&mut discarded, &mut current].map(|replica| describe_name(replica, "user/2").creation_token);
+    current.execute_command(build_create("user/3", Expiry::Retention));
+    let are_stale = tokens.map(|token| {
+        let Command::Stream(mut create) = build_create("user/2", Expiry::Retention) else { unreachable!() };
+        create.condition = Some(IncarnationCondition::CreationToken(token));
+        let result = current.execute_command(Command::Stream(create));
+        matches!(result, ApplyResult::Outcome(Outcome::Rejected(StreamError::StaleCreationToken)))
+    });
+    assert_eq!(are_stale, [true, false]);
+}
+
 #[test]
 fn sort_streams_up_to_the_limit() {
     let mut replica = create_replica();

@@ -273,6 +273,8 @@ fn match_golden_entries_headers_and_rows() {
         assert!(apply_command(&mut replica, command.clone()), "{command:?}");
     }
     apply_command(&mut replica, Command::ActivateVersion(ClusterVersion::RELEASE_0_4_FINAL));
+    apply_command(&mut replica, Command::ActivateVersion(ClusterVersion::RELEASE_0_4_REPAIRS));
+    apply_command(&mut replica, Command::ReserveStreamIds(choose_epoch_start_id(9, 1 << 40)));
     let expected_text = include_str!("../golden/log.txt");
     let line_index = actual_text
         .lines()
