@@ -183,6 +183,11 @@ impl StopClaims {
         self.is_resumed.get_or_init(|| ());
     }
 
+    /// Returns whether [`Self::end_store_wait`] was called.
+    pub(crate) fn is_resumed(&self) -> bool {
+        self.is_resumed.get().is_some()
+    }
+
     /// Keeps this process from starting a claim. Returns false if it has started one.
     pub(crate) fn cancel_claim(&self) -> bool {
         *self.is_cancelled.get_or_init(|| true)
@@ -397,7 +402,7 @@ impl StopClaims {
         let reports = self.collect_voter_reports().await;
         match is_copy {
             true => !reports.is_empty() && reports.iter().all(|report| matches!(report, Some(Some(_)))),
-            false => reports.iter().all(Option::is_some) || self.is_resumed.get().is_some(),
+            false => reports.iter().all(Option::is_some) || self.is_resumed(),
         }
     }
 

@@ -114,6 +114,8 @@ pub(crate) enum ControlRequest {
     SampleLoad(ClusterId),
     /// Answered with an `Option<bool>`, which only a running node of that cluster fills: whether it caches that table.
     FindCachedTable { cluster_id: ClusterId, group: GroupId, key: tailwater_types::ObjectKey },
+    /// Answered with an `Option<RecoveryIds>`, which only a running node of that cluster fills.
+    GetRecoveryIds(ClusterId),
 }
 
 impl ControlRequest {
@@ -201,7 +203,12 @@ pub(crate) struct RecoveryRequest {
     pub forced_groups: Vec<GroupRecovery>,
     /// The recorded recoveries that the sender knows.
     pub group_epochs: GroupEpochMap,
+    /// Includes that of `epoch`.
+    pub recovery_ids: RecoveryIds,
 }
+
+/// A random number for each epoch that was reserved at cluster version 9 or later.
+pub(crate) type RecoveryIds = BTreeMap<u32, u64>;
 
 /// Answered with an `Option<UncommittedPage>`, which only that node of that cluster fills.
 #[derive(Debug, Serialize, Deserialize)]

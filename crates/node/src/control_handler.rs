@@ -114,6 +114,10 @@ impl Node {
                     None => None,
                 })
             }
+            ControlRequest::GetRecoveryIds(cluster_id) => {
+                let joined = find_running(cluster_id).and(joined.as_ref());
+                codec::encode(&joined.map(|joined| joined.recovery_records.get_recovery_ids()))
+            }
             ControlRequest::GetRetention { cluster_id, retention_ms } => {
                 codec::encode(&find_running(cluster_id).map(|running| {
                     running.retention.record_peer_retention(retention_ms);

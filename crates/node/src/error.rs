@@ -34,6 +34,17 @@ pub enum NodeError {
          to use this data directory instead, stop that process and remove the file `DUPLICATE` here"
     )]
     DuplicateId(NodeId),
+    /// The cluster has continued from a backup that precedes a recovery of this directory.
+    #[error(
+        "this data directory and {holder} are from two different runs of `cluster recover` with epoch {epoch}, as after \
+         the bucket was restored from a backup; check object_store.*, or start this node on an empty directory"
+    )]
+    DiscardedRecovery {
+        /// The epoch of both recoveries.
+        epoch: u32,
+        /// Who has the other recovery.
+        holder: &'static str,
+    },
     /// The seeds' cluster does not accept this empty node.
     #[error("cannot join cluster {cluster_id}: {cause}")]
     NotAdmitted {

@@ -80,8 +80,9 @@ impl JoinedNode {
     ///
     /// 1. Waits until no peer hears another process with this node's ID, or fails if that one keeps running.
     /// 2. Waits while an object store that is new to this data directory lacks the catalog.
-    /// 3. Selects this node's freshness marker.
-    /// 4. Claims the clean stop that the data directory records, if any.
+    /// 3. Fails if the cluster has discarded a forced recovery of this directory.
+    /// 4. Selects this node's freshness marker.
+    /// 5. Claims the clean stop that the data directory records, if any.
     pub async fn run_startup_checks(
         &self,
         url: &str,
@@ -91,6 +92,7 @@ impl JoinedNode {
         self.is_store_local.store(is_store_local, Ordering::Relaxed);
         self.duplicate_detector.wait_for_exclusive_id().await?;
         self.binding.wait_for_cluster_store(url, endpoint).await?;
+        self.recovery_records.verify_recovery_ids(|| self.stop_claims.is_resumed()).await?;
         let environment = &self.node.environment;
         let marker_id = environment
             .marker

@@ -37,7 +37,7 @@ pub(crate) async fn run_maintenance(
         compact_rows(node, shared),
         crate::erasure::erase_superseded_files(node, shared),
         running.disk_monitor.watch_disk(),
-        running.forced_recovery.watch_recovery_record().map(Ok),
+        running.forced_recovery.watch_recovery_record(),
         running.forced_recovery.finish_earlier_recoveries().map(Ok),
         running.retention.maintain_retention().map(Ok),
         joined.duplicate_detector.watch_for_duplicate(&running.shared.active_runs),

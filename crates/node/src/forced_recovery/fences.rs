@@ -6,6 +6,8 @@ use tailwater_raft::get_epoch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{ForcedRecovery, RecoveryError};
+use crate::NodeError;
+use crate::control::RecoveryIds;
 
 /// Startup waits this long for the object store, and then continues without it.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -18,19 +20,25 @@ impl ForcedRecovery {
     }
 
     /// Applies the record, however long the object store is down, and again during and after a time without a
-    /// coordinator or a pause of the process. A recovery may then have taken this node for lost. Never returns.
-    pub(crate) async fn watch_recovery_record(&self) {
+    /// coordinator or a pause of the process. A recovery may then have taken this node for lost. Returns only if
+    /// the record has discarded a recovery of this directory.
+    pub(crate) async fn watch_recovery_record(&self) -> Result<(), NodeError> {
         // Without the bucket, only the replicas' terms show this run an earlier recovery.
         let statuses = self.node.workers.list_group_statuses().await.into_iter();
         let own_epochs = statuses.map(|status| (status.group, get_epoch(status.term)));
         self.ownership.fences.fence_replicas(&own_epochs.filter(|&(_, epoch)| epoch > 0).collect());
-        let mut needs_record = !self.ownership.fences.is_record_applied();
+        // The start has not saved the IDs of a record that it has applied.
+        let mut needs_record =
+            !self.ownership.fences.is_record_applied() || self.ownership.fences.get_last_epoch() > 0;
         loop {
             let has_coordinator = self.cluster.find_coordinator().is_some();
             needs_record |= !has_coordinator || self.ownership.fences.has_unread_epoch();
             if needs_record {
                 match self.apply_recovery_record().await {
-                    Ok(()) => needs_record = !has_coordinator,
+                    Ok(ids) => {
+                        self.recovery_records.adopt_recovery_ids(&ids, "the bucket").await?;
+                        needs_record = !has_coordinator;
+                    }
                     Err(error) if self.tiering.take_warning_permit() => {
                         tracing::warn!(%error, "cannot check for a forced recovery")
                     }
@@ -58,13 +66,14 @@ impl ForcedRecovery {
         Ok(self.ownership.fences.has_unaccepted_epoch())
     }
 
-    async fn apply_recovery_record(&self) -> Result<(), RecoveryError> {
+    /// Returns the record's IDs.
+    async fn apply_recovery_record(&self) -> Result<RecoveryIds, RecoveryError> {
         let fences = &self.ownership.fences;
         let last_epoch = fences.get_last_epoch();
         let record = self.recovery_records.load_recovery_record().await?;
         fences.fence_replicas(&record.group_epochs);
         // A bucket that is rolled back can lack an epoch forever.
         fences.mark_record_applied(record.last_epoch.max(last_epoch), record.last_copy_epoch);
-        Ok(())
+        Ok(record.recovery_ids)
     }
 }

@@ -8,6 +8,7 @@ mod fences;
 mod kept_logs;
 mod ownership_probe;
 mod record;
+mod recovery_ids;
 mod replica_check;
 mod unconfirmed;
 
@@ -16,20 +17,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::MemberState;
 use tailwater_raft::{get_epoch, has_quorum};
 use tailwater_replication::{ForcedEpoch, ReplicaReport};
 use tailwater_streams::{MAX_EPOCH, choose_epoch_start_id};
 use tailwater_tiering::{TieringContext, find_catalog, get_transfer_timeout, retry_with_limit};
-use tailwater_types::{EpochStart, GroupId, LogIndex, NodeId, Trust};
+use tailwater_types::{ClusterVersion, EpochStart, GroupId, LogIndex, NodeId, Trust};
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub use self::ownership_probe::RECOVERY_OWNERSHIP_PROBE_DURATION;
 use self::record::RecoveryRecord;
 pub(crate) use self::record::{find_group_epochs, find_last_epoch, find_last_takeover_epoch};
 use crate::cluster::ClusterView;
-use crate::control::{ControlRequest, RecoveryRequest};
+use crate::control::{ControlRequest, RecoveryIds, RecoveryRequest};
 use crate::directory_check::DirectoryCheck;
 use crate::kept_log::KeptLogs;
 use crate::local_node::LocalNode;
@@ -130,7 +132,7 @@ impl RecoveryError {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RecoveryResponse {
-    /// The address belongs to another node or cluster.
+    /// The address belongs to another node or cluster, or to a directory from another recovery of the same epoch.
     WrongNode,
     Starting,
     /// With the members of the receiver's cluster map.
@@ -142,6 +144,10 @@ pub(crate) struct RecoveryRecords {
     node: Arc<LocalNode>,
     cluster: Arc<ClusterView>,
     binding: Arc<StoreBinding>,
+    /// The content of the file `recovery-ids`.
+    recovery_ids: Mutex<RecoveryIds>,
+    /// Held while that file is replaced.
+    save_lock: tokio::sync::Mutex<()>,
 }
 
 impl RecoveryRecords {
@@ -150,7 +156,13 @@ impl RecoveryRecords {
         cluster: &Arc<ClusterView>,
         binding: &Arc<StoreBinding>,
     ) -> Self {
-        Self { node: node.clone(), cluster: cluster.clone(), binding: binding.clone() }
+        Self {
+            node: node.clone(),
+            cluster: cluster.clone(),
+            binding: binding.clone(),
+            recovery_ids: Mutex::default(),
+            save_lock: Default::default(),
+        }
     }
 }
 
@@ -288,11 +300,24 @@ impl ForcedRecovery {
             // A setting from before the bucket was restored from a backup must not accept the new epoch.
             let setting = Some(self.node.config.lifecycle.accepted_epoch).filter(|&epoch| epoch < MAX_EPOCH);
             let accepted_epoch = setting.unwrap_or(0).saturating_sub(self.tiering.count_inherited_epochs());
-            let last_epoch = epochs.fold(record.last_epoch.max(accepted_epoch), u32::max);
+            // The nodes may know of recoveries that such a bucket has lost.
+            let addresses = self.node.addresses.list_peer_addresses(self.node.config.node_id);
+            let peer_ids = self.recovery_records.collect_peer_ids(&addresses).await.into_iter().flatten();
+            for (epoch, id) in peer_ids.chain(self.recovery_records.get_recovery_ids()) {
+                record.recovery_ids.entry(epoch).or_insert(id);
+            }
+            let known_epoch =
+                epochs.chain(record.recovery_ids.keys().copied()).fold(record.last_epoch, u32::max);
+            let last_epoch = known_epoch.max(accepted_epoch);
             if self.tiering.count_inherited_epochs() + last_epoch >= MAX_EPOCH {
                 return Err(RecoveryError::EpochsExhausted);
             }
             record.last_epoch = last_epoch + 1;
+            // A discarded recovery may have used an epoch that this one skips.
+            if self.node.versions.get_cluster_version() >= ClusterVersion::RELEASE_0_4_REPAIRS {
+                let id = (self.node.environment.generate_nonce)();
+                record.recovery_ids.extend((known_epoch + 1..=record.last_epoch).map(|epoch| (epoch, id)));
+            }
             if plan.is_superseded || has_outdated_directory {
                 record.last_copy_epoch = record.last_epoch;
             }
@@ -304,6 +329,8 @@ impl ForcedRecovery {
                 record.parent_epochs.entry(*group).or_default().insert(record.last_epoch, parent_epoch);
             }
             self.recovery_records.reserve_epoch(&mut record).await?;
+            let result = self.recovery_records.adopt_recovery_ids(&record.recovery_ids, "the bucket").await;
+            result.map_err(RecoveryError::from_store)?;
             self.recovery_records.save_kept_logs(record.last_epoch, &plan.groups, &reports).await?;
             tracing::warn!(epoch = record.last_epoch, group_count = plan.groups.len(), "forcing a recovery");
         }
@@ -445,6 +472,7 @@ impl ForcedRecovery {
                 epoch,
                 forced_groups,
                 group_epochs: self.ownership.fences.get_group_epochs(),
+                recovery_ids: self.recovery_records.get_recovery_ids(),
             };
             if node_id == own_node {
                 return Some((node_id, Ok(self.handle_recovery_request(request).await)));
@@ -487,7 +515,10 @@ impl ForcedRecovery {
         if self.directory_check.is_pending().await {
             return RecoveryResponse::Starting;
         }
-        let RecoveryRequest { epoch, forced_groups, group_epochs, .. } = request;
+        let RecoveryRequest { epoch, forced_groups, group_epochs, recovery_ids, .. } = request;
+        if self.recovery_records.adopt_recovery_ids(&recovery_ids, "a running node").await.is_err() {
+            return RecoveryResponse::WrongNode;
+        }
         self.ownership.fences.fence_replicas(&group_epochs);
         self.ownership.fences.record_epoch(epoch);
         let group_count = self.cluster.descriptor.group_count;

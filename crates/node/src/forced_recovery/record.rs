@@ -19,10 +19,13 @@ use tailwater_types::{ClusterId, EpochStart, GroupId, NodeId};
 use tokio::time::timeout;
 
 use super::RecoveryError;
+use crate::control::RecoveryIds;
 use crate::forced_recovery::RecoveryRecords;
 
 /// The format of [`tailwater_types::ClusterVersion::FIRST_GATED`], which a node adopts before it runs any command.
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRC", version: 3, corruption_message: "it is damaged" };
+/// Adds `recovery_ids`, which only a recovery at [`tailwater_types::ClusterVersion::RELEASE_0_4_REPAIRS`] creates.
+const FORMAT_4: FileFormat = FileFormat { version: 4, ..FORMAT };
 /// Has neither `last_copy_epoch` nor `last_takeover_epoch`.
 const FORMAT_2: FileFormat = FileFormat { version: 2, ..FORMAT };
 /// Has no `parent_epochs` either.
@@ -45,10 +48,23 @@ pub(super) struct RecoveryRecord {
     pub last_copy_epoch: u32,
     /// The last epoch that has discarded another copy's heartbeats, or zero. Saved with `last_epoch`.
     pub last_takeover_epoch: u32,
+    /// Saved with `last_epoch`, in [`FORMAT_4`].
+    #[serde(skip)]
+    pub recovery_ids: RecoveryIds,
 }
 
 impl RecoveryRecord {
+    fn encode(&self) -> Vec<u8> {
+        match self.recovery_ids.is_empty() {
+            true => FORMAT.encode(self),
+            false => FORMAT_4.encode(&(self, &self.recovery_ids)),
+        }
+    }
+
     fn decode(bytes: &[u8]) -> Result<Self, String> {
+        if let Ok((record, recovery_ids)) = FORMAT_4.decode::<(Self, _)>(bytes) {
+            return Ok(Self { recovery_ids, ..record });
+        }
         let earlier = FORMAT_1.decode(bytes).map(|fields| (fields, BTreeMap::new()));
         let Ok((fields, parent_epochs)) = earlier.or_else(|_| FORMAT_2.decode(bytes)) else {
             return FORMAT.decode(bytes);
@@ -199,7 +215,7 @@ impl RecoveryRecords {
         let path = build_record_path(self.cluster.descriptor.cluster_id, record.version_count);
         let put = self.node.environment.object_store.put_opts(
             &path,
-            FORMAT.encode(record).into(),
+            record.encode().into(),
             PutMode::Create.into(),
         );
         put.await.map(drop)
@@ -219,10 +235,7 @@ mod tests {
         let fields = [2_u8, 1, 1, 7, 1, 1, 7, 1, 1, 5, 1, 7, 1, 1, 1, 0, 1, 1];
         let bytes = FileFormat { version: 3, ..FORMAT }.encode(&fields);
         let record = RecoveryRecord::decode(&bytes).unwrap();
-        assert_eq!(
-            (record.last_copy_epoch, record.last_takeover_epoch, FORMAT.encode(&record)),
-            (1, 1, bytes)
-        );
+        assert_eq!((record.last_copy_epoch, record.last_takeover_epoch, record.encode()), (1, 1, bytes));
     }
 
     #[test]

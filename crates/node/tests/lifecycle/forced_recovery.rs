@@ -5,6 +5,7 @@ mod evidence;
 mod feeds;
 mod lost_claims;
 mod redundancy;
+mod repeated_epochs;
 mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -7,7 +7,7 @@ mod missing_objects;
 mod observers;
 mod positions;
 mod reachable;
-mod rollback;
+pub mod rollback;
 pub mod undetected;
 
 use std::sync::Arc;

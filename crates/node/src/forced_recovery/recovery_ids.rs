@@ -1,0 +1,99 @@
+//! Tells apart two recoveries with one epoch, which a bucket that is restored from a backup allows.
+//!
+//! Their logs have equal terms and different entries, so their replicas must never exchange a message. The record has
+//! a random ID for each epoch, and each node saves the IDs before it is forced into one. A node with a saved ID starts
+//! only once the bucket or a running peer has shown that the cluster has no other ID for that epoch.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::StreamExt;
+use tailwater_storage::FileFormat;
+use tailwater_types::Priority;
+use tokio::time::{sleep, timeout};
+
+use super::RecoveryRecords;
+use crate::NodeError;
+use crate::control::{ControlRequest, RecoveryIds};
+use crate::retry::retry_request;
+
+const PATH: &str = "recovery-ids";
+const FORMAT: FileFormat = FileFormat { magic: *b"TWRI", version: 1, corruption_message: "it is damaged" };
+/// A start waits this long for silent peers, and asks again after as long.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Fails if `own` and `other` have different IDs for an epoch. `holder` has `other`.
+fn require_same_ids(own: &RecoveryIds, other: &RecoveryIds, holder: &'static str) -> Result<(), NodeError> {
+    match own.iter().find(|(epoch, id)| other.get(epoch).is_some_and(|other_id| other_id != *id)) {
+        Some((&epoch, _)) => Err(NodeError::DiscardedRecovery { epoch, holder }),
+        None => Ok(()),
+    }
+}
+
+impl RecoveryRecords {
+    /// Returns the IDs that this directory has saved.
+    pub(crate) fn get_recovery_ids(&self) -> RecoveryIds {
+        self.recovery_ids.lock().clone()
+    }
+
+    /// Adds `ids`, which `holder` has, to the saved ones. Fails without a change if they conflict.
+    pub(super) async fn adopt_recovery_ids(
+        &self,
+        ids: &RecoveryIds,
+        holder: &'static str,
+    ) -> Result<(), NodeError> {
+        let _guard = self.save_lock.lock().await;
+        let mut own = self.get_recovery_ids();
+        require_same_ids(&own, ids, holder)?;
+        if ids.keys().any(|epoch| !own.contains_key(epoch)) {
+            own.extend(ids);
+            let (disk, content) = (self.node.environment.disk.clone(), FORMAT.encode(&own));
+            let save = move || disk.replace_file(PATH, &content);
+            // A node must run on a full disk. The next start reads the record again.
+            if let Err(error) = self.node.environment.executor.run(Priority::Checkpoint, save).await {
+                tracing::warn!(%error, "cannot update the file `{PATH}`");
+            }
+            *self.recovery_ids.lock() = own;
+        }
+        Ok(())
+    }
+
+    /// Returns the IDs of each running node at `addresses` that answers within [`QUERY_TIMEOUT`].
+    pub(super) async fn collect_peer_ids(&self, addresses: &[String]) -> Vec<RecoveryIds> {
+        let request = ControlRequest::GetRecoveryIds(self.cluster.descriptor.cluster_id);
+        let answers = self.node.stream_calls::<Option<RecoveryIds>>(addresses, &request);
+        answers.take_until(sleep(QUERY_TIMEOUT)).filter_map(async |(_, answer)| answer.ok()?).collect().await
+    }
+
+    /// Loads the saved IDs, and waits until the bucket answers, a running peer has all of them, or `is_resumed`.
+    /// Fails if either has another ID for one of their epochs.
+    pub(crate) async fn verify_recovery_ids(&self, is_resumed: impl Fn() -> bool) -> Result<(), NodeError> {
+        let disk = self.node.environment.disk.clone();
+        let content =
+            self.node.environment.executor.run(Priority::Checkpoint, move || disk.read_file(PATH)).await;
+        let content = content.map_err(NodeError::wrap_io_error("read the file `recovery-ids`"))?;
+        let Some(own) = content.and_then(|content| FORMAT.decode::<RecoveryIds>(&content).ok()) else {
+            return Ok(());
+        };
+        self.recovery_ids.lock().clone_from(&own);
+        // The request continues while the node asks its peers, so that a slow store only delays it.
+        let mut record = pin!(retry_request(|| self.load_recovery_record()));
+        loop {
+            let addresses = self.cluster.list_observer_addresses();
+            let (peer_ids, record) =
+                futures::join!(self.collect_peer_ids(&addresses), timeout(QUERY_TIMEOUT, &mut record));
+            if let Ok(record) = &record {
+                require_same_ids(&own, &record.recovery_ids, "the bucket")?;
+            }
+            // The peers may use another copy of the bucket.
+            peer_ids.iter().try_for_each(|ids| require_same_ids(&own, ids, "a running node"))?;
+            let has_all_ids = |ids: &RecoveryIds| own.keys().all(|epoch| ids.contains_key(epoch));
+            if record.is_ok() || peer_ids.iter().any(has_all_ids) || is_resumed() {
+                return Ok(());
+            }
+            tracing::warn!(
+                "not starting until the object store or a running node answers, or `cluster resume` runs"
+            );
+        }
+    }
+}
