@@ -82,9 +82,10 @@ With all rules, both properties hold:
 
 | Bounds | States |
 |---|---|
-| Two proposals, one election and two starts | 24,129,394 |
-| Three starts and two rejoins | 39,683,599 |
-| Two elections | 24,348,109 |
+| Two proposals, one election and two starts | 24,452,764 |
+| Three starts and two rejoins | 41,014,337 |
+| Two elections | 24,642,025 |
+| A drill, one proposal, one election and two starts | 14,229,156 |
 
 ## Simulation
 

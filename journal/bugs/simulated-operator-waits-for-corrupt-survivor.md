@@ -1,12 +1,16 @@
-# The simulated operator repeats a recovery that refuses a corrupt survivor
+# A past read error made a recovery refuse an intact survivor
 
-**Status: open.** It is probably a gap of the simulator. The traces were not examined.
+**Found by** the simulator, in one of 400 seeds of `forced-recovery`: 141 on a variant of 0e34e6e4, and 397 on a variant of ef43982b.
 
-**Found by** the simulator, on a variant of 0e34e6e4 that is not in the history: one of 400 seeds of `forced-recovery` (141). With [a patch](recovery-waits-for-unused-replica.md), `survivor-copy` seed 114 failed too.
+**How it showed.** "the recovery did not finish", while `cluster recover` kept returning `CorruptSurvivor`, and so asked the operator to choose between two losses.
 
-**How it shows.** "the recovery did not finish", while `cluster recover` keeps returning `CorruptSurvivor`.
+**Wrong guess.** It was taken for a gap of the simulated operator, which only repeats the command. But that scenario corrupts no file.
 
-**Likely cause.** Since 2eac1ebf, the command [refuses](../../docs/recovery.md#cluster-recover) if the most complete replica is corrupt and the intact ones cannot repair it. The operator must then start a missing node or choose a loss.
-`run_operator` only repeats the command. Whether the refusal was justified in those seeds is not known.
+**Cause.** Reads of the survivor's hot files had failed with I/O errors for a few seconds. That marked the replica as corrupt until a restart, or until a peer replaced it. The only peer lagged.
+The recovery's scrub read every byte intact, which cleared nothing.
 
-**To replay.** Seeds depend on the commit, so search with `cargo run --profile sim -p tailwater-sim -- --scenario forced-recovery 0..2000`. There is no test.
+**Fix** (d10500e7). An I/O error counts only until that fragment is read intact. Wrong or missing bytes still count until the replica is replaced. Seed 397 then passed, as did the seeds 0 to 999.
+
+**Cost.** A sector that fails only at times no longer gets its replica replaced, unless it fails for as long as the repair takes.
+
+**Test.** `withdraw_read_error_once_the_fragment_is_read_intact` in `crates/replica-store/tests/store/recovery.rs` fails without the fix.

@@ -23,6 +23,7 @@ A stall of 20 s that began before the real nodes started gave 54.8 s in one run 
 **Fix** (0e0d051f). The coordinator times a listing that it sends after the challenge is stored. That is still one sample, so a store whose listings are all slow
 gives a running original as much time as before. The smaller of two samples was rejected, because it would shorten that time if the latency varies.
 
-**Cost.** One LIST for each challenge. A stall that begins between the challenge's PUT and that listing's response still counts three times.
+**Cost.** One LIST for each challenge. A stall that begins between the challenge's PUT and that listing's response still counts three times. That stays open: ending the wait after later fast listings would also end it
+if the latency varies and a running original's own request is the slow one. `cluster resume` ends it on the operator's statement.
 
 **Test.** `serve_soon_after_power_loss_and_store_stall` in `crates/node/tests/lifecycle/ownership.rs` fails without the fix. `serve_soon_after_power_loss_and_store_errors` is its passing control.

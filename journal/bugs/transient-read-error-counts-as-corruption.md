@@ -11,7 +11,7 @@ of a node, which an outage of a shared disk array would do to all nodes at once.
 Otherwise the error stays an I/O error, and no file changes. `ENODATA`, which direct I/O gives for a medium error, counts like EIO; that has no test.
 
 **What remains.** A read that fails for over 320 ms while writes succeed cannot be told from a bad sector. In a hot file, a longer outage of the
-whole disk still starts a repair, which drops nothing before a peer's copy has arrived.
+whole disk still starts a repair, which drops nothing before a peer's copy has arrived, and [ends once the bytes are read intact](simulated-operator-waits-for-corrupt-survivor.md).
 
 **Tests.** `report_only_lasting_read_error_as_corruption` in `crates/replica-store/tests/store/recovery.rs` fails without the fix.
 `report_bad_sector_in_merge_as_corruption_unless_whole_disk_fails` and `change_nothing_while_the_whole_disk_fails` in `crates/storage` cover the write.
