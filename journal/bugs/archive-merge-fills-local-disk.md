@@ -26,6 +26,6 @@ objects and restored objects reserve space too. Uploads had the same mistake, so
 
 **Cost.** The names of deleted archived streams stay until twice the group's tables fit, and count in `tailwater_tiering_overdue_erasures_total`. Appends stop earlier by the untiered bytes.
 
-**Tests.** `delay_merge_of_archive_until_it_fits_on_disk_that_holds_the_bucket` in `crates/node/tests/lifecycle/full_disks.rs` fails without it, and
-`keep_space_for_uploads_to_disk_that_holds_the_bucket` covers uploads. In one run of the tester's script, the free space fell from 163 to 162 MiB, and the first deletion succeeded.
+**Tests.** `delay_merge_of_archive_until_it_fits_on_disk_that_holds_the_bucket` in `crates/node/tests/lifecycle/full_disks.rs` and
+`keep_space_for_uploads_to_disk_that_holds_the_bucket` fail without it. In one run of the tester's script, the free space fell from 163 to 162 MiB, and the first deletion succeeded.
 No test covers the reservations of repairs and restores, or a merge that is abandoned.

@@ -229,10 +229,12 @@ fn delay_merge_of_archive_until_it_fits_on_disk_that_holds_the_bucket() {
 fn keep_space_for_uploads_to_disk_that_holds_the_bucket() {
     run_test(async |mut launcher| {
         shrink_reserve(&mut launcher);
-        launcher.flush_interval = Duration::from_secs(3600);
+        let store = connect_faulty_store(&mut launcher);
         let machine = Machine::default();
         let process = start_node_with_local_bucket(&mut launcher, &machine).await;
         create_streams(&process, 0..1).await;
+        // Uploads fall behind.
+        store.state.lock().is_down = true;
         machine.disk.set_capacity(machine.disk.get_used_bytes() + 6 * SMALL_RESERVE_BYTES);
         let mut seed = 0;
         while !is_write_refused(&process, 0, build_append(generate_bytes(seed, 256 << 10))).await {
