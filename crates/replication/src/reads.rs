@@ -292,6 +292,8 @@ impl Group {
             ReadRequest { max_bytes: missed_bytes as u32, renews_ttl: false, ..read.request.clone() };
         if let Ok(ReadPlan::Ready(Ok(page))) =
             context.machines.plan_read_after_lookup(self.id, &request, None, time)
+            // The last bytes and the closure may be one append.
+            && page.info.close_reason.is_none()
         {
             let event = TailEvent::Appended { offset: page.offset, data: page.data, close_reason: None };
             context.push_to_worker(

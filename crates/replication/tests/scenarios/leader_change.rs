@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tailwater_types::*;
 
-use crate::cluster::{GROUP, Packet, TestCluster, build_append, build_name, build_read, is_appended};
+use crate::cluster::{
+    GROUP, Packet, TestCluster, build_append, build_name, build_read, build_write, is_appended,
+};
 
 fn has_raft_body(packet: &Packet, is_match: fn(&RaftBody) -> bool) -> bool {
     matches!(&packet.message, Message::Raft { message, .. } if is_match(&message.body))
@@ -91,4 +93,21 @@ fn push_the_bytes_that_a_replaced_subscription_has_missed() {
         TailEvent::Appended { offset: StreamOffset(10), data: vec![b'x'; 20].into(), close_reason: None };
     let messages: Vec<_> = cluster.router_inbox.iter().map(|packet| &packet.message).collect();
     assert_eq!(messages, [&Message::Push { workers: WorkerSet(1), group: GROUP, stream_id, event }]);
+}
+
+#[test]
+fn push_no_missed_bytes_without_their_closure() {
+    let mut cluster = TestCluster::create();
+    let (data, close) = (vec![b'x'; 10].into(), Some(CloseReason::Completed));
+    let append = Append { media_type: None, data, producer: None, stream_sequence: None, close };
+    cluster.call_node(1, build_write(Operation::Append(append)));
+    let stream_id = cluster.read_stream(1, false).info.stream_id;
+    let (name, start) =
+        (build_name("stream"), ReadStart::At(OffsetToken { stream_id, offset: StreamOffset(0) }));
+    cluster.call_node(
+        1,
+        Request::Read(ReadRequest { name, start, max_bytes: 0, renews_ttl: true, subscribes: true }),
+    );
+    let is_push = |message: &Message| matches!(message, Message::Push { .. });
+    assert!(!cluster.router_inbox.iter().any(|packet| is_push(&packet.message)));
 }
