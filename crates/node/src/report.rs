@@ -140,7 +140,7 @@ impl Reporter {
         }
     }
 
-    /// Records that the current map is as new as the coordinator's.
+    /// Records that the current map is as new as that of the coordinator, or without one, of most members.
     pub(crate) fn confirm_map(&self) {
         let mut progress = self.rejoin_progress.lock();
         if matches!(*progress, RejoinProgress::AwaitingCoordinator) {
@@ -206,7 +206,7 @@ impl Reporter {
             }
             _ if missing_voter_count > 0 => Some(match *self.rejoin_progress.lock() {
                 RejoinProgress::AwaitingCoordinator => {
-                    "the node's replicas are not verified until a coordinator has confirmed which ones it holds".into()
+                    "the node's replicas are not verified until a coordinator or most nodes have confirmed which ones it holds".into()
                 }
                 _ => format!("{missing_voter_count} replicas are not verified yet"),
             }),

@@ -284,7 +284,7 @@ fn become_unready_on_small_side_of_partition() {
 }
 
 #[test]
-fn name_missing_coordinator_as_cause_on_empty_disk() {
+fn become_ready_on_empty_disk_without_coordinator_once_most_nodes_confirm_the_map() {
     run_test(async |mut launcher| {
         let machines: [Machine; 7] = Default::default();
         let mut processes: Vec<_> =
@@ -293,7 +293,9 @@ fn name_missing_coordinator_as_cause_on_empty_disk() {
         sleep(Duration::from_secs(20)).await;
         let map = processes[0].node.get_cluster_map().unwrap();
         let id = (4..=7).find(|&id| !map.list_used_nodes().contains(&NodeId(id))).unwrap();
-        let stopped_nodes = [&map.get_group(map.get_metadata_group()).voters[..2], &[NodeId(id)]].concat();
+        let voters = &map.get_group(map.get_metadata_group()).voters;
+        let bystander = (4..=7).map(NodeId).find(|node| node.0 != id && !voters.contains(node)).unwrap();
+        let stopped_nodes = [&voters[..], &[NodeId(id), bystander]].concat();
         processes.retain(|process| !stopped_nodes.contains(&process.node.get_config().node_id));
         sleep(Duration::from_secs(10)).await;
         launcher.seed_count = 7;
@@ -301,5 +303,8 @@ fn name_missing_coordinator_as_cause_on_empty_disk() {
         sleep(Duration::from_secs(30)).await;
         let cause = process.node.find_unready_cause().await;
         assert!(cause.as_ref().is_some_and(|cause| cause.contains("coordinator")), "{cause:?}");
+        let _bystander = launcher.start_node(bystander.0, &machines[bystander.0 as usize - 1]).unwrap();
+        wait_until(async || process.is_ready().await).await;
+        assert_eq!(process.node.get_cluster_status().await.coordinator, None);
     });
 }

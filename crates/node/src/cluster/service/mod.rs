@@ -221,11 +221,12 @@ impl ClusterAgent {
     /// and would plan a forced recovery without the others' replicas.
     pub(crate) async fn push_map_without_coordinator(&self) {
         let cluster_id = self.cluster.descriptor.cluster_id;
-        let mut silent_nodes = BTreeSet::new();
+        let (mut silent_nodes, mut confirming_nodes) = (BTreeSet::new(), BTreeSet::new());
         for round in self.node.config.node_id.0 as usize.. {
             sleep(get_interval(&self.cluster.get_map())).await;
             if self.cluster.find_coordinator().is_some() {
                 silent_nodes.clear();
+                confirming_nodes.clear();
                 self.cluster.are_most_members_silent.store(false, Ordering::Relaxed);
                 continue;
             }
@@ -239,25 +240,35 @@ impl ClusterAgent {
             let counts_answers = 3 * silent_count <= 2 * (nodes.len() - 1);
             self.cluster.are_most_members_silent.store(!counts_answers, Ordering::Relaxed);
             let pushes = batch.iter().map(|&node| self.push_map(node, request, counts_answers));
-            for (&node, has_answered) in batch.iter().zip(join_all(pushes.collect::<Vec<_>>()).await) {
-                _ = if has_answered { silent_nodes.remove(&node) } else { silent_nodes.insert(node) };
+            for (&node, version) in batch.iter().zip(join_all(pushes.collect::<Vec<_>>()).await) {
+                _ = if version.is_some() { silent_nodes.remove(&node) } else { silent_nodes.insert(node) };
+                confirming_nodes.extend(
+                    version.filter(|&version| version <= self.cluster.get_map().version).map(|_| node),
+                );
+            }
+            // No move starts without a coordinator, and most members know of no later one than this node.
+            if 2 * confirming_nodes.len() > nodes.len() {
+                self.reporter.confirm_map();
             }
         }
     }
 
-    /// Returns whether `node` has answered. With `counts_answers`, that shows that this node is not cut off.
-    async fn push_map(&self, node: NodeId, request: &ControlRequest, counts_answers: bool) -> bool {
-        let Some(address) = self.node.addresses.find_address(node) else { return false };
-        let Ok(Some(MapUpdate { changes, .. })) = self.node.call_node(&address, request).await else {
-            return false;
-        };
+    /// Returns the map version of `node` if it answers. With `counts_answers`, that shows that this node is not cut off.
+    async fn push_map(
+        &self,
+        node: NodeId,
+        request: &ControlRequest,
+        counts_answers: bool,
+    ) -> Option<tailwater_placement::MapVersion> {
+        let address = self.node.addresses.find_address(node)?;
+        let MapUpdate { changes, .. } = self.node.call_node::<Option<_>>(&address, request).await.ok()??;
         if counts_answers {
             self.record_answer(node);
         }
         if changes.version < self.cluster.get_map().version {
             self.cluster.send_map_updates([(node, changes.version)]);
         }
-        true
+        Some(changes.version)
     }
 
     /// While the map has another address for this node, tells its seeds and replication peers directly.
