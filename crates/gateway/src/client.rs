@@ -17,6 +17,7 @@ use crate::load_sampler::LoadSampler;
 use crate::protocol::request::ReadQuery;
 use crate::scheduler::Scheduler;
 use crate::service::{ReadGate, TokenHistory};
+use crate::unsent_pages::UnsentPages;
 use crate::{ClientBudgets, GatewayMetrics};
 
 const MAX_FIRST_READ_COUNT: usize = 256;
@@ -42,6 +43,7 @@ pub struct Client {
     cold_page_budget: OnceCell<Budget>,
     first_read_budget: OnceCell<Budget>,
     upload_token: OnceCell<Rc<()>>,
+    unsent_pages: OnceCell<UnsentPages>,
 }
 
 impl Client {
@@ -55,6 +57,7 @@ impl Client {
             cold_page_budget: OnceCell::new(),
             first_read_budget: OnceCell::new(),
             upload_token: OnceCell::new(),
+            unsent_pages: OnceCell::new(),
         }
     }
 
@@ -84,6 +87,10 @@ impl Client {
     pub fn get_page_budget(&self, is_cold: bool) -> &Budget {
         let budget = if is_cold { &self.cold_page_budget } else { &self.page_budget };
         budget.get_or_init(|| Budget::new(4 * MAX_READ_PAGE_BYTES))
+    }
+
+    pub fn get_unsent_pages(&self) -> &UnsentPages {
+        self.unsent_pages.get_or_init(UnsentPages::new)
     }
 
     /// Notes that the connection has several requests at once. Any other needs no limit on its first reads.

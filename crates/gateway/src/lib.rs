@@ -22,6 +22,7 @@ mod scheduler;
 mod service;
 mod startup;
 mod transport;
+mod unsent_pages;
 mod wake_queue;
 
 pub use admin::{AdminHandler, AdminRequest, AdminResponse};

@@ -127,10 +127,7 @@ impl StreamService {
                     self.release_on_cold_wait(Box::pin(self.router.inspect_stream(&name)), || drop(permit));
                 Ok(respond_with_json(&describe_report(&name, &inspection.await?)))
             }
-            ExtendedRequest::List(request) => {
-                let client_id = request.subject_id.unwrap_or(client.connection_id);
-                Box::pin(self.list_streams(request, client_id, deadline)).await
-            }
+            ExtendedRequest::List(request) => Box::pin(self.list_streams(request, client, deadline)).await,
             ExtendedRequest::Feed(request) => {
                 Box::pin(self.execute_feed_request(request, &body, deadline)).await
             }

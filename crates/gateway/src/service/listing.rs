@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep_until};
 use super::deadline::Deadline;
 use super::extended::{QUEUE_TIMEOUT, respond_with_json};
 use super::fair_semaphore::FairSemaphore;
-use super::{Response, StreamService};
+use super::{Response, ResponseBody, StreamService};
+use crate::client::Client;
 use crate::protocol::extended::ListRequest;
 use crate::protocol::metadata::{ListingBody, describe_entry};
 use crate::protocol::problem::{ErrorCode, Problem};
@@ -105,20 +106,34 @@ impl StreamService {
     pub(super) async fn list_streams(
         &self,
         request: ListRequest,
-        client_id: ClientId,
+        client: &Client,
         deadline: Deadline,
     ) -> Result<Response, Problem> {
+        let (client_id, unsent_pages) =
+            (client.choose_client_id(request.subject_id), client.get_unsent_pages());
         let ListRequest { prefix, after, limit, includes_deleted, order, allows_read, .. } = request;
         let (queues, partitioning) = (&self.listing_queues, self.router.get_partitioning());
-        let (mut permit, mut page) = (None, None);
-        if order == ListingOrder::NewestFirst || partitioning.find_key(&prefix).is_some() {
-            let refuse = || Problem::new(ErrorCode::Overloaded, "too many listings are waiting");
-            permit = Some(queues.key_listings.acquire_permit(client_id).await.ok_or_else(refuse)?);
-        } else {
-            let has_live_traffic = || self.worker.scheduler.has_live_traffic();
-            page =
-                Some(queues.start_cluster_page(client_id, partitioning.group_count, has_live_traffic).await?);
-        }
+        let (permit, page) = loop {
+            unsent_pages.wait_for_capacity().await;
+            let turn = if order == ListingOrder::NewestFirst || partitioning.find_key(&prefix).is_some() {
+                let refuse = || Problem::new(ErrorCode::Overloaded, "too many listings are waiting");
+                (Some(queues.key_listings.acquire_permit(client_id).await.ok_or_else(refuse)?), None)
+            } else {
+                let has_live_traffic = || self.worker.scheduler.has_live_traffic();
+                (
+                    None,
+                    Some(
+                        queues
+                            .start_cluster_page(client_id, partitioning.group_count, has_live_traffic)
+                            .await?,
+                    ),
+                )
+            };
+            // The listings ahead in the queue may have added pages. Waiting with the turn would delay other connections.
+            if unsent_pages.find_wait_end().is_none() {
+                break turn;
+            }
+        };
         let release_turn = move || {
             drop(permit);
             page.into_iter().for_each(|mut page| page.is_cold = true);
@@ -139,12 +154,12 @@ impl StreamService {
             }
         };
         let streams = streams.iter().map(|stream| describe_entry(stream, allows_read)).collect();
-        Ok(respond_with_json(&ListingBody {
-            streams,
-            next_after: next_after.as_ref(),
-            has_more,
-            includes_deleted,
-        }))
+        let body = ListingBody { streams, next_after: next_after.as_ref(), has_more, includes_deleted };
+        let mut response = respond_with_json(&body);
+        if let ResponseBody::Complete(bytes) = &mut response.body {
+            *bytes = unsent_pages.track_page(std::mem::take(bytes));
+        }
+        Ok(response)
     }
 
     fn describe_sort_error(&self, error: SortError) -> Problem {

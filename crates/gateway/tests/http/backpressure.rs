@@ -1,18 +1,20 @@
 //! Clients that together need more memory than the budgets have. They wait, and none is refused or aborted.
 
 use std::cell::Cell;
+use std::future::poll_fn;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use h2::client::SendRequest;
+use h2::client::{ResponseFuture, SendRequest};
 use tailwater_gateway::GatewayConfig;
 use tailwater_types::Request;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::time::{pause, sleep, timeout};
 
-use crate::client::{CLOSED, JSON, TEXT, read_until_closed};
+use crate::client::{CLOSED, JSON, TEXT, connect_in_memory, read_until_closed};
 use crate::server::{TestServer, run_test, run_test_with_config, wait_until};
 
 const SHARE_BYTES: usize = 2 * MAX_APPEND_BYTES;
@@ -293,6 +295,54 @@ fn accept_other_large_appends_beside_two_slow_uploads() {
             }
             client.append_bytes("s", &[TEXT], vec![b'y'; append_length]).await;
             assert_eq!(metrics.client_errors.get_value(), 0, "a slow upload has timed out");
+        }
+    });
+}
+
+/// Creates streams whose listing has about 1 MB, and requests it `count` times.
+async fn send_listings(
+    server: &TestServer,
+    sender: &mut SendRequest<Bytes>,
+    count: usize,
+) -> Vec<ResponseFuture> {
+    let client = server.create_memory_client();
+    for index in 0..1000 {
+        client.send("PUT", &format!("key:{index:0900}"), &[TEXT], "").await;
+    }
+    let mut responses = Vec::new();
+    for _ in 0..count {
+        let request = http::Request::get("http://test/v1/streams?prefix=key:&limit=1000").body(()).unwrap();
+        poll_fn(|context| sender.poll_ready(context)).await.unwrap();
+        responses.push(sender.send_request(request, true).unwrap().0);
+    }
+    responses
+}
+
+#[test]
+fn send_large_listing_pages_at_the_pace_of_their_connection() {
+    run_with_smallest_budgets(async |server| {
+        pause();
+        let mut sender = start_http2(connect_in_memory(&server.gateway), 65_535).await;
+        let responses = send_listings(&server, &mut sender, 40).await;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(server.gateway.get_metrics().evicted_clients.get_value(), 0);
+        let pages =
+            responses.into_iter().map(async |response| read_text(response.await.unwrap().into_body()).await);
+        assert!(join_all(pages).await.iter().all(|page| page.len() > 900_000));
+    });
+}
+
+/// A proxy's connection carries the requests of many clients.
+#[test]
+fn delay_listings_only_once_for_pages_that_nobody_reads() {
+    run_with_smallest_budgets(async |server| {
+        pause();
+        let mut sender = start_http2(connect_in_memory(&server.gateway), 65_535).await;
+        let _unread_responses = join_all(send_listings(&server, &mut sender, 4).await).await;
+        for max_delay in [Duration::from_secs(6), Duration::from_secs(1)] {
+            let response = send_listings(&server, &mut sender, 1).await.remove(0);
+            let response = timeout(max_delay, response).await.unwrap().unwrap();
+            assert!(read_text(response.into_body()).await.len() > 900_000);
         }
     });
 }

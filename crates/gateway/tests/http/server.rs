@@ -111,7 +111,7 @@ async fn start_server(config: GatewayConfig) -> TestServer {
     let router = RouterHandle::new(RouterConfig {
         node_id: NODE,
         worker: 0,
-        partitioning: 1.into(),
+        partitioning: Partitioning { group_count: 1, delimiter: Some(":".parse().unwrap()) },
         seed: 1,
         memory_budget_bytes: 256 << 20,
     });
