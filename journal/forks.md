@@ -26,6 +26,15 @@ would grow without bound. Instead the source has one counter, the pin fence. A r
 requires it unchanged. A release raises it only if a Pin can be in flight (the fork was incomplete, or a second request
 had joined), so ordinary deletions never make concurrent forks start again.
 
+**One raise for many forks.** A raise refuses the pins of all concurrent forks, and a burst of them [caused a livelock](bugs/forks-of-one-source-never-recover.md).
+
+| Option | Verdict |
+|---|---|
+| Repeat a refused pin until the deadline | Requests that reach it leave copies whose timeouts raise the fence 30 s later, and so can sustain the failure |
+| Fences by a hash of the fork, or a ring of recent removals | Nearly exact, but a new row format, and kilobytes in the source's row |
+| The highest removed fork ID as the fence | IDs of different groups are not ordered by time |
+| Only the queue raises the fence, after 2 s without another raise | Chosen. A source's raises are simultaneous or 2 s apart, for any number of groups. A full page of the queue does not wait, and raises each source's fence once |
+
 **Two requests for one name.** A plain creation replaces an incomplete fork: it is one step, so it cannot livelock. A
 different fork gets 503. A 409 would claim that a stream exists while reads say 404, and mutual replacement can livelock.
 

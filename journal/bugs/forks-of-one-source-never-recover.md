@@ -1,6 +1,4 @@
-# After a short store outage, forks of one source refuse each other without end
-
-**Status: open.** No fix has been tried.
+# After a short store outage, forks of one source refused each other without end
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -14,6 +12,11 @@
 
 **Cause** (by reading): `journal/bugs/fork-fence-livelock.md` is fixed only for the first 16 pins. A fork whose cold read fails aborts its copy (`crates/router/src/procedures/fork.rs`), and the release of an incomplete fork raises the source's pin fence (`crates/streams/src/fork.rs`), once directly and once from the queue. That fences the pins of all concurrent forks. After `MAX_PIN_COUNT` fenced pins (`fork.rs`), `pin_source` returns `None`, so that fork aborts too and raises the fence again, up to four times per request. From then on the aborts sustain each other, and the store no longer matters.
 
-**Elsewhere** (not run): any other burst of fence raises should start it, such as `overloaded` or `hot_budget_exhausted` during copies, or the deletion of many forks whose `PUT` was repeated (`is_joined`).
+**Fix** (c0a9d0fd). Any raise after a fork's removal refuses its late pin, so the forks [share one](../forks.md#forks). A request's own release no longer raises the fence. The queue reads it, waits 2 s,
+and raises it only if nobody else has. That covers every source of raises, also the deletion of joined forks, and needs no new format.
 
-**Test.** [`forks_of_one_source_never_recover.py`](../../tests/known-bugs/slow/forks_of_one_source_never_recover.py) is expected to fail. The bug showed in its one run at 4966cee3: all 6,000 forks were missing 60 s after the outage.
+**Result.** All 6,000 forks existed about 5 s after the outage in three runs. In an alternating run without the fix, none existed after 60 s.
+
+**Cost.** Two queries for each such source in a pass, which ends 2 s later. A copy that times out keeps its pin that much longer. A late pin can hold a source until then.
+
+**Test.** `share_one_raise_of_the_fence_among_aborted_forks` in `crates/router` fails without the fix.

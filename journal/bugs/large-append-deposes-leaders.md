@@ -38,6 +38,6 @@ are numbered, so six concurrent large appends still delayed small ones for 20 s 
 **Tests.** `report_backlog_while_a_frame_is_incomplete`, `keep_leaders_and_paths_while_a_large_message_arrives` and
 `find_node_slow_unless_its_own_large_message_is_the_cause` fail with their part of the fix disabled. So do `give_first_attempt_of_large_write_time_for_its_transfer`
 and `let_only_other_streams_overtake_a_large_write`.
-`tests/known-bugs/large_append_delays_other_streams.py`, with the limit of 3 s at 50 Mbit/s, is expected to fail. It now often passes.
+`tests/known-bugs/large_append_delays_other_streams.py`, with the limit of 3 s at 50 Mbit/s, is expected to fail. It now often passes, as with 2.6 s in one run at 7b89b44f.
 
 **Workaround.** Send smaller appends.

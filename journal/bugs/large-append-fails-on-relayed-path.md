@@ -21,3 +21,4 @@ is expected to fail.
 
 At 58bd5afe it passed in three runs, with 1.4 to 1.8 s against its limit of 2 s. Release 0.3 took 3.1 s in two alternating runs. The likely reason is 2833e672, whose
 leader grants large writes in turn, but that was not bisected. Relayed messages are still numbered, so a small append still waits.
+At 7b89b44f, a development build on busy cores took 1.9 s in two runs.
