@@ -30,7 +30,6 @@ use tokio::time::sleep;
 
 use crate::NodeError;
 use crate::cluster::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL, MapUpdate, POLLED_SEED_COUNT};
-use crate::cluster_status::StatusReport;
 use crate::control::{ControlRequest, Introduction};
 use crate::forced_recovery::find_last_epoch;
 use crate::local_node::LocalNode;
@@ -38,6 +37,8 @@ use crate::versions::VersionReport;
 
 /// How long a node that is about to join waits for the catalog.
 const ADMISSION_CATALOG_TIMEOUT: Duration = Duration::from_secs(10);
+/// How many members an empty node asks for their maps, if its seed hears no coordinator.
+const MAX_ASKED_MEMBER_COUNT: usize = 16;
 /// Where [`tailwater_storage::Wal::open`] keeps its files.
 const WAL_DIRECTORY: &str = "wal";
 
@@ -367,24 +368,45 @@ impl EmptyNode {
         })
     }
 
-    /// Returns a member that `map` lists at this node's address, and that answers there.
-    /// The address of a stopped member may be reused.
-    async fn find_member_at_own_address(&self, map: &ClusterMap, cluster_id: ClusterId) -> Option<NodeId> {
-        let address = &self.node.config.address;
+    /// Returns why this node must wait, if `map` lists a member at its address. A stopped member's address may be
+    /// reused, but a paused member is silent too, so this node itself must answer there. Fails if the member does.
+    async fn check_own_address(
+        &self,
+        map: &ClusterMap,
+        cluster_id: ClusterId,
+    ) -> Result<Option<String>, MemberChangeError> {
+        let (own_id, address) = (self.node.config.node_id, &self.node.config.address);
         let members = map.iter_members().filter(|(_, member)| member.address == *address);
         let nodes: Vec<_> = members.map(|(node, _)| node).collect();
-        if nodes.is_empty() {
-            return None;
+        let Some(first_node) = nodes.first() else { return Ok(None) };
+        match self.node.call_node::<VersionReport>(address, &ControlRequest::GetVersions).await {
+            Ok(report) if report.node_id == own_id => Ok(None),
+            Ok(report) if report.cluster_id == Some(cluster_id) && nodes.contains(&report.node_id) => {
+                Err(MemberChangeError::AddressInUse { node: report.node_id, address: address.clone() })
+            }
+            _ => Ok(Some(format!(
+                "not joining: node {first_node} has the address {address}, and this node does not answer there; \
+                 correct peer.advertise, or remove node {first_node}"
+            ))),
         }
-        let report: StatusReport = self.node.call_node(address, &ControlRequest::GetReport).await.ok()?;
-        nodes.into_iter().find(|&node| report.identity == Some((cluster_id, node)))
     }
 
-    /// Returns the newest of `map` and the maps of the reachable nodes that it names for the metadata group.
-    async fn update_map_from_metadata_group(&self, map: ClusterMap, cluster_id: ClusterId) -> ClusterMap {
-        let nodes = map.get_group(map.get_metadata_group()).list_nodes();
-        let members = nodes.iter().filter_map(|node| map.members.get(node));
-        let addresses: Vec<_> = members.map(|member| member.address.clone()).collect();
+    /// Objects that a node uploads to another bucket are lost to the cluster.
+    async fn find_bucket_obstacle(&self, cluster_id: ClusterId) -> Option<String> {
+        let store = &*self.node.environment.object_store;
+        (find_catalog(store, cluster_id, ADMISSION_CATALOG_TIMEOUT).await == Some(false)).then(|| {
+            format!("not joining: object_store.url has no {cluster_id}/cluster.json; use the cluster's URL")
+        })
+    }
+
+    /// Returns the newest of `map` and the maps of some of its members. The nodes that it names for the metadata
+    /// group come first, but all of them may have been removed since.
+    async fn update_map_from_members(&self, map: ClusterMap, cluster_id: ClusterId) -> ClusterMap {
+        let metadata_nodes = map.get_group(map.get_metadata_group()).list_nodes();
+        let mut members: Vec<_> = map.iter_members().collect();
+        members.sort_by_key(|(node, _)| !metadata_nodes.contains(node));
+        let addresses: Vec<_> =
+            members.iter().take(MAX_ASKED_MEMBER_COUNT).map(|(_, member)| member.address.clone()).collect();
         let request = ControlRequest::GetMapUpdate { cluster_id, base_version: map.version };
         let results = self.node.call_nodes::<Option<MapUpdate>>(&addresses, &request).await;
         let newest = results.into_iter().flatten().flatten().max_by_key(|update| update.changes.version);
@@ -410,21 +432,15 @@ impl EmptyNode {
             map = map.apply_changes(update.changes).unwrap_or(map);
             // A member that hears no coordinator may have missed the removal of this node's ID.
             if !has_coordinator && map.members.contains_key(&node.id) {
-                map = self.update_map_from_metadata_group(map, cluster_id).await;
+                map = self.update_map_from_members(map, cluster_id).await;
             }
             if map.check_replacement(&node).map_err(refuse)? {
                 return Ok(Some(map));
             } else if !has_joined {
-                if let Some(member) = self.find_member_at_own_address(&map, cluster_id).await {
-                    return Err(refuse(MemberChangeError::AddressInUse {
-                        node: member,
-                        address: node.address,
-                    }));
-                }
-                // Objects that a node uploads to another bucket are lost to the cluster.
-                let store = &*self.node.environment.object_store;
-                let obstacle = (find_catalog(store, cluster_id, ADMISSION_CATALOG_TIMEOUT).await == Some(false))
-                    .then(|| format!("not joining: object_store.url has no {cluster_id}/cluster.json; use the cluster's URL"));
+                let obstacle = match self.check_own_address(&map, cluster_id).await.map_err(refuse)? {
+                    None => self.find_bucket_obstacle(cluster_id).await,
+                    obstacle => obstacle,
+                };
                 self.node.join_obstacle.lock().clone_from(&obstacle);
                 if let Some(obstacle) = obstacle {
                     tracing::warn!("{obstacle}");

@@ -137,20 +137,19 @@ fn refuse_new_node_with_address_of_running_member() {
     });
 }
 
-/// Expected to fail. See journal/bugs/join-with-address-of-running-member.md.
 #[test]
-#[should_panic(expected = "two running nodes have one address")]
 fn refuse_new_node_with_address_of_briefly_unreachable_member() {
     run_test(async |mut launcher| {
         let (_machines, processes) = launcher.create_cluster().await;
         launcher.network.aliases.lock().insert("a3".into(), vec!["unreachable".into()]);
-        let _process = launcher.start_node_at(4, "a3", &Machine::default()).unwrap();
+        let process = launcher.start_node_at(4, "a3", &Machine::default()).unwrap();
         processes[2].claim_address();
         sleep(Duration::from_secs(4)).await;
         launcher.network.aliases.lock().clear();
         sleep(Duration::from_secs(4)).await;
         let map = processes[0].node.get_cluster_map().unwrap();
         assert!(!map.members.contains_key(&NodeId(4)), "two running nodes have one address");
+        assert!(process.task.is_finished(), "the new node has not exited");
     });
 }
 

@@ -544,11 +544,20 @@ fn lead_on_new_disk_after_position_of_replaced_one_returns() {
     });
 }
 
-/// The seed's outdated map names only the removed node for the metadata group.
+#[test]
+fn admit_id_of_removed_coordinator_through_seed_with_outdated_map() {
+    check_join_with_id_of_removed_coordinator(true);
+}
+
 /// Expected to fail. See journal/bugs/join-through-outdated-seed.md.
 #[test]
 #[should_panic(expected = "the empty node has not joined")]
-fn admit_id_of_removed_coordinator_through_seed_with_outdated_map() {
+fn admit_id_of_removed_coordinator_that_first_reaches_only_outdated_seed() {
+    check_join_with_id_of_removed_coordinator(false);
+}
+
+/// The seed's outdated map names only the removed node for the metadata group.
+fn check_join_with_id_of_removed_coordinator(reaches_current_member: bool) {
     run_test(async |mut launcher| {
         let (machines, mut processes, seed_index) = create_unreplicated_cluster(&mut launcher).await;
         let node = processes[(seed_index + 1) % 3].node.clone();
@@ -563,10 +572,18 @@ fn admit_id_of_removed_coordinator_through_seed_with_outdated_map() {
 
         let network = launcher.switch_to_new_network();
         let seed = launcher.start_node(seed_id, &machines[seed_index]).unwrap();
-        let process = launcher.start_node(id, &Machine::default()).unwrap();
+        let seed_network = launcher.switch_to_new_network();
+        launcher.network.route_address(&seed);
+        if reaches_current_member {
+            launcher.network.route_address(&processes[0]);
+        }
+        (launcher.address_prefix, launcher.seed_count) = ("b", 1);
+        launcher.network.aliases.lock().insert("b1".into(), vec![format!("a{seed_id}")]);
+        let process = launcher.start_node_at(id, &format!("a{id}"), &Machine::default()).unwrap();
         sleep(Duration::from_secs(1)).await;
-        [&seed, &process].into_iter().for_each(|process| network.route_address(process));
-        launcher.network.route_address(&processes[0]);
+        for network in [&network, &seed_network, &launcher.network] {
+            [&seed, &process, &processes[0]].into_iter().for_each(|process| network.route_address(process));
+        }
         sleep(Duration::from_secs(15)).await;
         assert!(is_member(), "the empty node has not joined");
     });
