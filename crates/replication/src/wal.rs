@@ -65,6 +65,8 @@ pub(crate) struct WalWriter {
     /// See [`ShardConfig::get_wal_submit_bytes`].
     submit_bytes: usize,
     max_batch_bytes: usize,
+    /// How far the open batch's largest record exceeds half of `max_batch_bytes`. Only debug builds measure it.
+    record_excess_bytes: usize,
     /// The local number of the batch being built. Batch zero is always durable.
     open_batch: u64,
     open_action_count: usize,
@@ -89,6 +91,7 @@ impl WalWriter {
             buffer: Vec::new(),
             submit_bytes: config.get_wal_submit_bytes(),
             max_batch_bytes: config.max_wal_batch_bytes,
+            record_excess_bytes: 0,
             open_batch: 1,
             open_action_count: 0,
             unsynced_batches: VecDeque::new(),
@@ -162,8 +165,9 @@ impl WalWriter {
         let start_offset = self.buffer.len();
         codec::encode_into(record, &mut self.buffer);
         if cfg!(debug_assertions) {
-            // The simulator lowers the limit, but not the size of a feed's deliveries. One entry may take half of a batch.
-            self.max_batch_bytes = self.max_batch_bytes.max(2 * (self.buffer.len() - start_offset));
+            // The simulator lowers the limit, but not the size of a feed's deliveries. It checks all other entries itself.
+            let excess_bytes = (self.buffer.len() - start_offset).saturating_sub(self.max_batch_bytes / 2);
+            self.record_excess_bytes = self.record_excess_bytes.max(excess_bytes);
         }
     }
 
@@ -179,7 +183,7 @@ impl WalWriter {
             return;
         }
         debug_assert!(
-            self.buffer.len() <= self.max_batch_bytes,
+            self.buffer.len() <= self.max_batch_bytes + std::mem::take(&mut self.record_excess_bytes),
             "batch of {} bytes exceeds max_wal_batch_bytes {}",
             self.buffer.len(),
             self.max_batch_bytes

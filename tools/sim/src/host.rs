@@ -171,8 +171,10 @@ impl Host {
         // The old server of a removed node has returned, after an empty one has joined with its ID.
         if machine.may_be_removed.get()
             && machine.move_count.get() > 0
+            && process.drive.empty_start_index.load(Ordering::Relaxed) < machine.empty_start_count.get()
             && error.to_string().contains("another node has joined with its ID")
         {
+            count_path("old server of a removed node refused");
             machine.is_corrupt.set(true);
         }
         let is_corrupt = matches!(error, NodeError::Corrupt { .. } | NodeError::Identity(_));
@@ -202,6 +204,10 @@ impl Host {
         .check_members(&*environment.control_transport)
         .await?;
         let node = Node::open(config, environment)?;
+        if node.get_descriptor().is_none() {
+            machine.empty_start_count.set(machine.empty_start_count.get() + 1);
+            process.drive.empty_start_index.store(machine.empty_start_count.get(), Ordering::Relaxed);
+        }
         process.node.get_or_init(|| node.clone());
         let started = start_node(&node, &self).await?;
         let tasks = started.workers.into_iter().chain(started.services).chain([started.wal_writer]);

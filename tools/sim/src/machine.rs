@@ -55,6 +55,8 @@ pub(crate) struct Machine {
     pub is_corrupt: Cell<bool>,
     /// Whether a removal of the node was requested.
     pub may_be_removed: Cell<bool>,
+    /// How many processes have started on a drive without an identity.
+    pub empty_start_count: Cell<u64>,
     /// Whether any process has finished recovery.
     pub has_recovered: Cell<bool>,
     /// Whether a fault may make the node stop with an error.
@@ -87,6 +89,7 @@ impl Machine {
             distrust_count: Cell::new(0),
             is_corrupt: Cell::new(false),
             may_be_removed: Cell::new(false),
+            empty_start_count: Cell::new(0),
             has_recovered: Cell::new(false),
             may_fail: Cell::new(false),
             is_retired: Cell::new(false),

@@ -322,6 +322,11 @@ fn stop_one_of_two_processes_with_the_same_node_id() {
 }
 
 #[test]
+fn stop_old_server_of_readmitted_node() {
+    assert_seeds_pass("readmitted-node", 0..4);
+}
+
+#[test]
 fn keep_promises_while_any_nodes_run_on_copied_files() {
     assert_seeds_pass("file-copies", 0..12);
 }

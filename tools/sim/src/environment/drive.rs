@@ -20,6 +20,8 @@ pub(crate) struct Drive {
     rows: MemoryRowStore,
     /// Every file that a fault has corrupted.
     pub corrupt_paths: Mutex<Vec<String>>,
+    /// The machine's `empty_start_count` after the last start on this drive without an identity.
+    pub empty_start_index: AtomicU64,
     /// The process crashes when the files' count of injected errors reaches this. Zero: never.
     crash_error_count: AtomicU64,
 }
@@ -30,7 +32,8 @@ impl Drive {
         let files = Arc::new(self.files.create_snapshot());
         files.set_capacity(u64::MAX);
         let corrupt_paths = Mutex::new(self.corrupt_paths.lock().clone());
-        Self { files, rows: self.rows.copy_contents(), corrupt_paths, ..Self::default() }
+        let empty_start_index = self.empty_start_index.load(Ordering::Relaxed).into();
+        Self { files, rows: self.rows.copy_contents(), corrupt_paths, empty_start_index, ..Self::default() }
     }
 
     /// Returns a copy of each file, which has another fingerprint.

@@ -1,5 +1,6 @@
 //! The memory that each part of a node accounts for stays within its budget.
 
+use tailwater_storage::MAX_WAL_BATCH_BYTES;
 use tailwater_streams::LogRecord;
 use tailwater_types::{Message, NodeId, Operation, Payload, RaftBody};
 
@@ -30,6 +31,24 @@ fn is_feed_command(command: &[u8]) -> bool {
     write.is_some_and(|write| matches!(write.operation, Operation::Feed(_)))
 }
 
+impl Memory {
+    /// Only the size of a feed's batch does not shrink with the settings.
+    fn check_large_command(&mut self, cluster: &Cluster, command: &[u8]) {
+        let byte_count = command.len();
+        let batch_bytes = if is_feed_command(command) {
+            self.max_feed_batch_bytes = self.max_feed_batch_bytes.max(byte_count);
+            MAX_WAL_BATCH_BYTES
+        } else {
+            cluster.settings.node.tuning.max_wal_batch_bytes.unwrap_or(MAX_WAL_BATCH_BYTES)
+        };
+        verify!(
+            CHECK,
+            byte_count <= batch_bytes / 2,
+            "a command of {byte_count} bytes exceeds half of a WAL batch of {batch_bytes} bytes"
+        );
+    }
+}
+
 impl Invariant for Memory {
     fn check_message(&mut self, cluster: &Cluster, _: &Process, _: NodeId, message: &Message) {
         if let Message::Raft { message, .. } = message
@@ -37,10 +56,9 @@ impl Invariant for Memory {
         {
             for entry in entries {
                 if let Payload::Command(command, _) = &entry.payload
-                    && command.len() > self.max_feed_batch_bytes.max(get_max_entry_bytes(cluster))
-                    && is_feed_command(command)
+                    && command.len() > get_max_entry_bytes(cluster)
                 {
-                    self.max_feed_batch_bytes = command.len();
+                    self.check_large_command(cluster, command);
                 }
             }
         }

@@ -84,6 +84,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "slow-learner", run: || convergence::run_slow_learner().boxed_local() },
     Scenario { name: "erasure-backlog", run: || convergence::run_erasure_backlog().boxed_local() },
     Scenario { name: "duplicate-process", run: || duplicate::run_duplicate_process().boxed_local() },
+    Scenario { name: "readmitted-node", run: || duplicate::run_readmitted_node().boxed_local() },
     Scenario { name: "reelected-coordinator", run: || reelection::run_reelected_coordinator().boxed_local() },
     Scenario { name: "file-copies", run: || file_copies::run_file_copies().boxed_local() },
     Scenario { name: "lost-claim", run: || lost_claim::run_lost_claim().boxed_local() },
