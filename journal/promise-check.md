@@ -192,6 +192,20 @@ These used `tailwater bench`, which verifies every byte, and three nodes. Each r
 The author of b9321307 ran the check once on that commit, with seed 31 and the secure setup. Its 87,378 operations and 19 faults broke no promise, but the run failed its
 coverage check, because no request got `overloaded`. Three variants of the drill below kept every append.
 
+### Reaching every refusal
+
+Five of 18 runs lacked `overloaded` or `no_leader`. The scheduled overload has 500 producers with at most 64 appends in flight, and by Zipf's law few of them are busy, so its queues stay near the length at which
+shedding begins. Two stopped nodes of 16 need not share a group.
+
+The schedule is unchanged. After it, the check holds one more fault for each code that no request has got, until one gets it: at most four times for 25 s. The four codes are still required.
+
+| Fault for `overloaded`, without the schedule | Secure, 4 nodes | Grid, 16 nodes |
+|---|---|---|
+| The scheduled overload, held for longer | 3 refusals, in about 10 s | None in four attempts |
+| 4,000 evenly busy producers, in batches | 33, in 3 s | 9, in 4 s |
+
+These are single runs. For `no_leader` and `outcome_unknown`, it stops over two thirds of the nodes, which sufficed at once in all four.
+
 ### The two fixed losses
 
 Both reproduced on real processes at c6ba2d10.

@@ -4,6 +4,8 @@ import os
 import shutil
 import time
 from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from typing import Any
 
 from cluster import Cluster, ClusterOptions, get_zone
@@ -17,6 +19,10 @@ STORE_FAULTS: list[dict[str, Any]] = [
     {},
 ]
 """Another list changes what each seed of a short run draws. That of CI must still stall the store."""
+
+MAX_REFUSAL_ATTEMPT_COUNT = 4
+REFUSAL_TIMEOUT_SECONDS = 25
+"""Above the 20 s for which a node retries a request, and below the 30 s of a load."""
 
 SETTING_OVERRIDES = {
     "storage.hot_budget": "1MiB",
@@ -99,8 +105,8 @@ class FaultyCluster(Cluster):
         del self.addresses[node]
         shutil.rmtree(self.get_data_directory(node))
 
-    def start_load(self, options: str) -> None:
-        common_options = "--workload=zipf --streams=500 --duration=30s --readers=none --threads=2"
+    def start_load(self, options: str, stream_count: int = 500) -> None:
+        common_options = f"--workload=zipf --streams={stream_count} --duration=30s --readers=none --threads=2"
         endpoint_option = f"--endpoint={','.join(self.endpoints)}"
         command = [self.program, "bench", endpoint_option, *common_options.split(), *options.split()]
         self.processes["bench"] = self.spawn_process(command, "bench")
@@ -110,11 +116,16 @@ class FaultyCluster(Cluster):
         with self.stop_nodes(self.choose_nodes(2)):
             time.sleep(22)
 
-    def inject_full_hot_budget(self) -> None:
+    @contextmanager
+    def fill_hot_budget(self) -> Iterator[None]:
         self.set_store_faults({"stall": True})
         self.start_load("--rate=2000 --append-bytes=30000")
-        time.sleep(8)
+        yield
         self.kill_process("bench")
+
+    def inject_full_hot_budget(self) -> None:
+        with self.fill_hot_budget():
+            time.sleep(8)
 
     def inject_slow_store(self) -> None:
         """Adds more cold reads than the store delivers."""
@@ -134,18 +145,46 @@ class FaultyCluster(Cluster):
         self.inject_kill()
         self.run_cluster_command("set", *(f"{key}=default" for key in keys))
 
-    def inject_overload(self) -> None:
+    @contextmanager
+    def overload_nodes(self, options: str, stream_count: int) -> Iterator[None]:
         """Gives all nodes one CPU together, so that the offered load exceeds any machine's capacity."""
         cpus = os.sched_getaffinity(0)
-        batch_option = self.random.choice(["", "--batch-interval=5ms"])
-        self.start_load(f"--rate=100000 --retry-policy=immediate {batch_option}")
+        self.start_load(f"--rate=100000 --retry-policy=immediate {options}", stream_count)
         time.sleep(1)
         self.pin_nodes({self.random.choice(sorted(cpus))})
-        time.sleep(7)
-        self.random.choice([self.inject_kill, self.inject_pause])()
-        time.sleep(3)
+        yield
         self.kill_process("bench")
         self.pin_nodes(cpus)
+
+    def inject_overload(self) -> None:
+        with self.overload_nodes(self.random.choice(["", "--batch-interval=5ms"]), 500):
+            time.sleep(7)
+            self.random.choice([self.inject_kill, self.inject_pause])()
+            time.sleep(3)
+
+    def fill_write_queues(self) -> AbstractContextManager[None]:
+        """A producer has at most 64 appends in flight, so only many busy ones keep the queues above 2 s."""
+        return self.overload_nodes("--batch-interval=5ms --zipf-exponent=0.1 --append-bytes=30", 4000)
+
+    @contextmanager
+    def stop_most_nodes(self) -> Iterator[None]:
+        """Unlike two random nodes of a large cluster, these include a quorum of some group."""
+        with self.stop_nodes(self.choose_nodes(len(self.addresses) * 2 // 3 + 1)):
+            yield
+
+    def provoke_refusals(self, has_code: Callable[[str], bool]) -> None:
+        """For each code that no recorded request has got, holds its fault until one gets it."""
+        for code, hold_fault in REFUSAL_FAULTS.items():
+            for _ in range(MAX_REFUSAL_ATTEMPT_COUNT):
+                if has_code(code):
+                    break
+                print(f"{time.monotonic():.1f} {hold_fault.__name__} until {code}", flush=True)
+                with hold_fault(self):
+                    deadline = time.monotonic() + REFUSAL_TIMEOUT_SECONDS
+                    while not has_code(code) and time.monotonic() < deadline:
+                        time.sleep(0.5)
+                self.set_store_faults({})
+                self.wait_until_replicated()
 
     def inject_faults(self, names: list[str], duration_seconds: float) -> None:
         """Injects every named fault at least once, each together with a fault of the object store."""
@@ -173,3 +212,10 @@ ALL_FAULTS += ["inject_overload", "inject_pause", "inject_kill"]
 SHORT_FAULTS = [
     f"inject_{name}" for name in ["kill", "pause", "reboot_of_all", "shutdown", "wipe", "rollback"]
 ]
+REFUSAL_FAULTS = {
+    "overloaded": FaultyCluster.fill_write_queues,
+    "hot_budget_exhausted": FaultyCluster.fill_hot_budget,
+    "no_leader": FaultyCluster.stop_most_nodes,
+    "outcome_unknown": FaultyCluster.stop_most_nodes,
+}
+"""A full run without one of these codes has not exercised the corresponding promise."""

@@ -27,7 +27,7 @@ from cluster import (
     ClusterOptions,
 )
 from erasure import check_erasure, create_canary
-from faults import ALL_FAULTS, SHORT_FAULTS, FaultyCluster
+from faults import ALL_FAULTS, REFUSAL_FAULTS, SHORT_FAULTS, FaultyCluster
 from feeds import FEED_CHECKS, Feed, check_feed_completeness, consume_feed
 from history import Stream
 from limits import check_large_requests, check_limits, check_writer_timeouts
@@ -40,8 +40,6 @@ LOCAL_TIMEOUT_SECONDS = 40
 BURST_REQUEST_COUNT = 3000
 SHORT_LARGE_REQUEST_COUNT = 12
 REMOTE_TIMEOUT_SECONDS = 25
-EXPECTED_CODES = ["overloaded", "hot_budget_exhausted", "no_leader", "outcome_unknown"]
-"""A local run without one of these has not exercised the corresponding promise."""
 
 
 async def wait_for_events(feed: Feed, streams: list[Stream]) -> None:
@@ -96,10 +94,18 @@ def excuse_pauses(cluster: Cluster, streams: list[Stream]) -> None:
                 operation.excused_seconds += max(0, overlap)
 
 
-def inject_faults(cluster: FaultyCluster, arguments: argparse.Namespace, report: Report) -> None:
+def has_code(streams: list[Stream], code: str) -> bool:
+    return any(operation.code == code for stream in streams for operation in stream.operations)
+
+
+def inject_faults(
+    cluster: FaultyCluster, arguments: argparse.Namespace, streams: list[Stream], report: Report
+) -> None:
     if arguments.previous_program:
         report.add_results("upgrade", "upgrade", upgrade_cluster(cluster))
     cluster.inject_faults(*((SHORT_FAULTS, 0) if arguments.short else (ALL_FAULTS, arguments.duration)))
+    if not arguments.short:
+        cluster.provoke_refusals(lambda code: has_code(streams, code))
     print(f"Faults: {dict(cluster.fault_counts)}")
     print(f"Archived streams, on all replicas: {cluster.sum_metric('tailwater_archived_streams'):.0f}")
 
@@ -126,7 +132,7 @@ def record_local_history(
         samples = create_canary(cluster, "old-canary"), create_canary(cluster, "live-canary")
         client = Client(cluster.endpoints, cluster.headers, LOCAL_TIMEOUT_SECONDS)
         workload = Workload(client, cluster.unauthorized_headers)
-        faults = asyncio.to_thread(inject_faults, cluster, arguments, report)
+        faults = asyncio.to_thread(inject_faults, cluster, arguments, workload.streams, report)
         asyncio.run(record_history(workload, feed, faults, arguments.concurrency, report))
         if not report.violations["recovery"] and arguments.erasure_deadline == ERASURE_DEADLINE_SECONDS:
             report.add_results("erasure", "canary", check_erasure(cluster, *samples))
@@ -149,9 +155,10 @@ def record_local_history(
     print(f"Peak resident memory: {max(size for _, size in cluster.peak_memory_sizes) >> 20} MiB")
     if arguments.short:
         return workload.streams
-    codes = {operation.code for stream in workload.streams for operation in stream.operations}
     report.add_results(
-        "refusals_provoked", "no request got", ((code in codes, code) for code in EXPECTED_CODES)
+        "refusals_provoked",
+        "no request got",
+        ((has_code(workload.streams, code), code) for code in REFUSAL_FAULTS),
     )
     return workload.streams
 
