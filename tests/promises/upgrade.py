@@ -6,6 +6,7 @@ from checks import Results
 from cluster import WAIT_TIMEOUT_SECONDS
 from faults import FaultyCluster
 
+ARCHIVE_CLUSTER_VERSION = 5
 FAULTS = ["inject_kill", "inject_pause", "inject_wipe", "inject_rollback", "inject_reboot_of_all"]
 
 
@@ -20,6 +21,8 @@ def restart_nodes(cluster: FaultyCluster, nodes: list[int], is_outdated: bool) -
 
 
 def upgrade_cluster(cluster: FaultyCluster) -> Results:
+    version_sum = cluster.sum_metric("tailwater_cluster_version")
+    is_below_archive_version = version_sum < ARCHIVE_CLUSTER_VERSION * len(cluster.addresses)
     for is_outdated in (False, True, False):
         nodes = cluster.choose_nodes(len(cluster.addresses))
         middle = len(nodes) // 2
@@ -29,6 +32,9 @@ def upgrade_cluster(cluster: FaultyCluster) -> Results:
         cluster.inject_faults(cluster.random.sample(FAULTS, 2), 0)
         restart_nodes(cluster, nodes[middle:], is_outdated)
         cluster.inject_faults(cluster.random.sample(FAULTS, 1), 0)
+    if is_below_archive_version:
+        archived_count = cluster.sum_metric("tailwater_archived_streams")
+        yield archived_count == 0, "streams were archived before the finalization"
     cluster.run_cluster_command("finalize-upgrade")
     [node] = cluster.choose_nodes(1)
     cluster.kill_process(node)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Turns a local cluster's data over under node kills and store faults, and prints its resource use.
 
-Fails unless the load generator verifies every byte, the first node stays within its memory budget, and the
+Fails unless the load generator verifies every byte, the first node stays within MAX_PEAK_MIB, and the
 bucket ends with only its catalog object.
 """
 
@@ -25,6 +25,8 @@ from launcher import run_dev_cluster
 
 MIB = 1 << 20
 MEMORY_BUDGET_MIB = 512
+"""The least that two workers accept."""
+MAX_PEAK_MIB = 256
 SETTINGS = [
     "tiering.flush_interval=1s",
     "tiering.hot_retention=0s",
@@ -135,8 +137,9 @@ def run_load(
     print(report, send_request(cluster["object_store"]["url"] + "/_stats").decode())
     if bench.returncode != 0 or excess_keys:
         raise SystemExit(f"bench exited with {bench.returncode}, and the bucket still has {excess_keys}")
-    if (peak_bytes := read_memory_bytes(cluster["nodes"][0], "VmHWM")) > MEMORY_BUDGET_MIB * MIB:
-        raise SystemExit(f"a node used {peak_bytes} bytes; node.memory_budget is {MEMORY_BUDGET_MIB} MiB")
+    if (peak_bytes := read_memory_bytes(cluster["nodes"][0], "VmHWM")) > MAX_PEAK_MIB * MIB:
+        raise SystemExit(f"a node used {peak_bytes} bytes; MAX_PEAK_MIB is {MAX_PEAK_MIB}")
+    print(f"Peak resident memory: {peak_bytes // MIB} MiB")
 
 
 def main() -> None:

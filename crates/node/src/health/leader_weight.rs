@@ -247,7 +247,8 @@ mod tests {
             let peer_delay = build_window(peer_commit_ms, peer_queue_ms, &shards).delay.unwrap();
             shards[0].peer_commit_delays = (1..4).map(|id| (NodeId(id), peer_delay)).collect();
             let mut controller = WeightController::default();
-            for _ in 0..300 {
+            // The nine steps to the lowest weight take 24 s.
+            for _ in 0..240 {
                 controller.update_weight(build_window(commit_ms, queue_ms, &shards), &shards, false);
             }
             controller.capacity.weight

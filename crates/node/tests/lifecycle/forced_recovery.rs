@@ -27,21 +27,24 @@ use crate::{build_name, check_streams, create_streams};
 /// The stream groups and the metadata group.
 const GROUP_COUNT: usize = 9;
 pub const STREAM_COUNT: usize = 24;
+/// A checkpoint has saved every entry after this time.
+const CHECKPOINT_DELAY: Duration = Duration::from_secs(6);
 
 /// Only the nodes 1 and 2 hold an append to each stream, and as many more streams. Only node 3 runs.
 pub async fn lose_majority(launcher: &mut Launcher) -> ([Machine; 3], Process) {
-    lose_majority_after_uploads(launcher, 0).await
+    lose_majority_after_uploads(launcher, 0, CHECKPOINT_DELAY).await
 }
 
 /// Like [`lose_majority`], with `upload_count` more lost appends to each stream, each in its own object.
+/// Node 3 stops `stop_delay` after its last entries.
 async fn lose_majority_after_uploads(
     launcher: &mut Launcher,
     upload_count: usize,
+    stop_delay: Duration,
 ) -> ([Machine; 3], Process) {
     let (machines, mut processes) = launcher.create_cluster().await;
     create_streams(&processes[0], 0..STREAM_COUNT).await;
-    // Only a checkpoint tells a restarted node which of its entries are committed.
-    sleep(Duration::from_secs(6)).await;
+    sleep(stop_delay).await;
     processes.pop();
     let router = processes[0].wait_for_router().await;
     for index in 0..=upload_count {
@@ -209,9 +212,18 @@ fn use_new_epoch_after_each_rollback_of_survivor() {
 
 #[test]
 fn finish_recovery_after_power_loss_at_any_step() {
+    check_power_loss_at_any_step(CHECKPOINT_DELAY);
+}
+
+#[test]
+fn finish_recovery_of_entries_after_checkpoint_despite_power_loss() {
+    check_power_loss_at_any_step(Duration::from_secs(1));
+}
+
+fn check_power_loss_at_any_step(stop_delay: Duration) {
     for delay_ms in [0, 1, 2, 3, 4, 5, 6, 100, 260, 280, 300, 400] {
         run_test(async |mut launcher| {
-            let (machines, survivor) = lose_majority(&mut launcher).await;
+            let (machines, survivor) = lose_majority_after_uploads(&mut launcher, 0, stop_delay).await;
             let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
             let recovery = survivor.node.force_recovery(&plan_id);
             tokio::time::timeout(
@@ -433,7 +445,7 @@ pub async fn restore_cluster(launcher: &mut Launcher) -> Vec<Process> {
 #[test]
 fn restore_without_objects_of_discarded_history() {
     run_test(async |mut launcher| {
-        let (_machines, survivor) = lose_majority_after_uploads(&mut launcher, 5).await;
+        let (_machines, survivor) = lose_majority_after_uploads(&mut launcher, 5, CHECKPOINT_DELAY).await;
         recover_groups(&survivor).await;
         create_streams(&survivor, STREAM_COUNT..2 * STREAM_COUNT).await;
         sleep(Duration::from_secs(6)).await;

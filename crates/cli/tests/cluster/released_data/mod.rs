@@ -16,8 +16,8 @@ use tempfile::TempDir;
 
 use self::transcript::Transcript;
 use crate::support::{
-    PROGRAM, RecordedStream, build_tiering_options, fetch_json, lose_and_restore_cluster, run_tailwater,
-    wait_until_tiered,
+    PROGRAM, RecordedStream, assert_problem, build_tiering_options, fetch_json, lose_and_restore_cluster,
+    run_tailwater, send_with_retries, wait_until_tiered,
 };
 
 const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
@@ -113,6 +113,23 @@ fn answer_alike_after_archiving_the_rows_of_every_release() {
         Transcript::load(&cluster.get_directory().join(CLUSTER_TRANSCRIPT))
             .assert_same_responses(&cluster, 1);
     }
+}
+
+#[test]
+fn refuse_feeds_until_the_upgrade_is_finalized() {
+    let path = Path::new(RELEASES_DIRECTORY).join("0.2.0.tar.gz");
+    let cluster = TestCluster::start_in_directory(PROGRAM, build_archive_options(), extract_archive(&path));
+    let create_feed = |node_index| {
+        let url = format!("{}/v1/feeds/all", cluster.get_node_url(node_index));
+        send_with_retries("PUT", &url, &[], br#"{"prefix":"chat/","destination":"events"}"#)
+    };
+    for node_index in 0..3 {
+        assert_problem(&create_feed(node_index), 409, "upgrade_not_finalized");
+    }
+    let arguments = ["cluster", "finalize-upgrade", "--endpoint", cluster.get_node_url(0)];
+    wait_until("the upgrade is finalized", || run_tailwater(&arguments, &[]).is_success());
+    let response = create_feed(0);
+    assert!(matches!(response.status, 200 | 201), "{} {}", response.status, response.get_text());
 }
 
 #[test]
