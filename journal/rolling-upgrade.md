@@ -35,6 +35,10 @@ All runs used development builds, on cores of an AMD EPYC machine whose other wo
 The pause therefore stays below 0.5 s unless the cores are saturated. I did not find the cause of the two 504s. The router gives one when
 a leader has stepped down with an open proposal and the next attempt is refused, which would fit.
 
+A later attempt on release 0.4 logged every 504 with its cause, and got none. It had 58 graceful restarts at 1,500 appends/s with pauses of about 150 ms, and 28 at 8,000/s with four clusters on
+two cores and pauses of up to 3.3 s. By the code, a 504 within a second needs an attempt with an unknown outcome, followed by a refusal such as `overloaded`, or by a producer's rejection such as `producer_seq_gap`.
+A leader that steps down answers its open proposals in that way. The 504 is then the right answer, because the first attempt may be stored.
+
 `upgrade` passed 17 runs with all faults, from commits shortly before the baseline. With CI's faults it passed 25 runs, 17 of them from the baseline
 itself, and 23 with four or five clusters on four cores. No state checksum differed. CI's two scenarios take 184 s on two cores.
 

@@ -8,11 +8,9 @@
 
 **Fix** (602d7af). If the map lists a member at its address, the new node calls that address, and exits if the member answers. A refusal by the map alone was rejected, because a new machine can get a dead member's address.
 
-**Cost.** One call in that case. A node that advertises a stopped member's address without listening there still joins, as with any wrong address.
+**A second fix** (c8c3b9af). An independent tester (a model) paused the member for 4 s, and the node joined, because an unanswered call counted as a stopped member. The node now joins only once it has answered
+that call itself. Until then it waits, and its log and `/readyz` name the member.
 
-**Test.** `refuse_new_node_with_address_of_running_member` in `crates/node/tests/lifecycle/membership.rs` fails without the fix. On real processes, the node now exits.
+**Cost.** One call in that case. A node that reuses a member's address, and cannot reach itself there, joins only after that member's removal. Founders have always had to reach their own address.
 
-**What stays open.** An independent tester (a model) paused the member for 4 s, and the node joined: an unanswered call counts as a stopped member. There was no time to require the node's own answer instead.
-`refuse_new_node_with_address_of_briefly_unreachable_member` is expected to fail.
-
-**Workaround.** Correct the new node's `peer.advertise`.
+**Tests.** `refuse_new_node_with_address_of_running_member` and `refuse_new_node_with_address_of_briefly_unreachable_member` in `crates/node/tests/lifecycle/membership.rs` each fail without their fix.

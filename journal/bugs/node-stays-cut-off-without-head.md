@@ -10,4 +10,8 @@
 so that a random pair with its own fault does not end the cut-off. No test covers that choice, which needs over three nodes.
 
 **Test.** `lead_again_after_outage_of_store_that_refuses_every_head` in `crates/node` fails without the fix. The leaders returned in both runs of the tester's script. In the first, on overloaded cores,
-the script still failed, because the third node kept its leaders during its own outage. The cause was not determined; a peer's probe must succeed within 1.5 s. The second run passed.
+the script still failed, because the third node kept its leaders during its own outage. The second run passed.
+
+**Not determined.** A later reading found a sufficient cause, but that run has no log that confirms it, and it was not repeated. A node counts as cut off after three rounds in a row in which its own probe fails
+and a peer's succeeds. The peer has 1.5 s for a GET and a PUT. If its `HEAD` is retried for that long, 0.5 s remain for the call. One late round resets the count, and a round takes up to 6 s, so one can
+outlast a short outage. The reset is intended: a store that is slow for every node must move no leader. The node hands over after the next three conclusive rounds.
