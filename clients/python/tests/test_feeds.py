@@ -1,6 +1,7 @@
 import uuid
 
 import pytest
+from aiohttp import web
 from support import HttpProxy
 
 from tailwater import AsyncClient, Client, TailwaterError
@@ -49,3 +50,21 @@ async def test_ignore_late_attempts_after_later_changes(endpoints):
         feed = await client.create_feed(feed_id, destination=f"{feed_id}/new")
         assert (await attempts["DELETE"]()).status == 404
         assert feed in await client.list_feeds()
+
+
+@pytest.mark.anyio
+async def test_recreate_no_feed_that_was_deleted_after_lost_answer(endpoints):
+    feed_id = uuid.uuid4().hex
+
+    async def lose_first_creation(request, forward_request):
+        response = await forward_request()
+        if request.method != "PUT" or len(proxy.get_requests("PUT")) > 1:
+            return response
+        async with AsyncClient(endpoints) as other_client:
+            await other_client.delete_feed(feed_id)
+        return web.Response(status=504)
+
+    async with HttpProxy(endpoints[0], lose_first_creation) as proxy, AsyncClient([proxy.url]) as client:
+        with pytest.raises(TailwaterError, match="outcome_unknown"):
+            await client.create_feed(feed_id, destination=f"{feed_id}/feed")
+        assert feed_id not in [feed["id"] for feed in await client.list_feeds()]

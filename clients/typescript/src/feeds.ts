@@ -2,8 +2,9 @@
 
 import type { Connection } from "./connection.js";
 import { encodeContents } from "./encoding.js";
-import { hasErrorCode } from "./errors.js";
+import { hasErrorCode, TailwaterError } from "./errors.js";
 import type { CloseReason } from "./protocol.js";
+import { RetryState } from "./retry.js";
 
 export type FeedEventKind = "created" | "closed" | "deleted" | "expired";
 
@@ -63,10 +64,15 @@ export async function createFeed(connection: Connection, id: string, options: Fe
   const body = encodeContents([JSON.stringify(settings)]);
   while (true) {
     const request = { ...(await buildChange(connection, "PUT", id, signal)), headers, body };
+    const retryState = new RetryState(connection, signal);
     try {
-      return await connection.sendRequest(request, (_, text) => JSON.parse(text));
+      return await connection.sendRequest(request, (_, text) => JSON.parse(text), retryState);
     } catch (error) {
       if (!hasErrorCode(error, "precondition_failed")) throw error;
+      if (retryState.isOutcomeUnknown) {
+        const detail = "the feed is absent, but an attempt whose answer was lost may have created it before";
+        throw new TailwaterError("outcome_unknown", detail, { cause: error });
+      }
     }
   }
 }

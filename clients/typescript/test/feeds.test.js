@@ -45,3 +45,17 @@ test("ignores late attempts after later changes", TEST_OPTIONS, async (context) 
   assert.equal((await attempts.DELETE()).status, 404);
   assert.deepEqual(await client.listFeeds(), [feed]);
 });
+
+test("recreates no feed that was deleted after a lost answer", TEST_OPTIONS, async (context) => {
+  const { endpoints } = await startCluster(context);
+  let creationCount = 0;
+  const loseFirstCreation = async (url, request) => {
+    const response = await fetch(url, request);
+    if (request.method !== "PUT" || creationCount++ > 0) return response;
+    await new Client({ endpoints }).deleteFeed("answers");
+    return new Response(null, { status: 504 });
+  };
+  const client = new Client({ endpoints, fetch: loseFirstCreation });
+  await assert.rejects(client.createFeed("answers", { destination: "feed" }), { code: "outcome_unknown" });
+  assert.deepEqual(await client.listFeeds(), []);
+});

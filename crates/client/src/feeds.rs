@@ -73,7 +73,15 @@ impl Client {
             let mut request = Request { body, ..self.build_feed_change(Method::PUT, id).await? };
             request.set_header("content-type", "application/json")?;
             match self.send_request(&request).await?.require_success() {
-                Err(error) if error.has_code("precondition_failed") => {}
+                Err(error) if error.has_code("precondition_failed") => {
+                    // That attempt may have created a feed which is deleted since.
+                    if request.may_have_executed() {
+                        return Err(ClientError::Unavailable {
+                            cause: error.to_string(),
+                            is_outcome_unknown: true,
+                        });
+                    }
+                }
                 result => return result?.parse_json(),
             }
         }

@@ -6,8 +6,9 @@ from typing import Any, Literal, Required, TypedDict
 from urllib.parse import quote
 
 from ._connection import Connection
-from ._errors import ResponseError
+from ._errors import ResponseError, TailwaterError
 from ._protocol import CloseReason, InvalidResponseError
+from ._retry import RetryState
 from ._transport import Request
 
 FeedEventKind = Literal["created", "closed", "deleted", "expired"]
@@ -49,14 +50,14 @@ def build_feed_path(feed_id: str) -> str:
     return f"/v1/feeds/{quote(feed_id, safe='')}"
 
 
-async def fetch_json(connection: Connection, request: Request) -> Any:
+async def fetch_json(connection: Connection, request: Request, state: RetryState | None = None) -> Any:
     def parse_body(_: Mapping[str, str], body: bytes) -> Any:
         try:
             return json.loads(body)
         except ValueError as error:
             raise InvalidResponseError("the response is not JSON") from error
 
-    return await connection.send_request(request, parse_body)
+    return await connection.send_request(request, parse_body, state)
 
 
 async def fetch_change_path(connection: Connection, feed_id: str) -> str:
@@ -70,11 +71,15 @@ async def create_feed(connection: Connection, feed_id: str, options: FeedOptions
     headers, body = {"content-type": "application/json"}, json.dumps(options).encode()
     while True:
         request = Request("PUT", await fetch_change_path(connection, feed_id), headers, body)
+        state = connection.create_retry_state()
         try:
-            feed: Feed = await fetch_json(connection, request)
+            feed: Feed = await fetch_json(connection, request, state)
         except ResponseError as error:
             if error.code != "precondition_failed":
                 raise
+            if state.is_outcome_unknown:
+                detail = "the feed is absent, but an attempt whose answer was lost may have created it before"
+                raise TailwaterError("outcome_unknown", detail) from error
         else:
             return feed
 
