@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use tailwater_router::{Listing, NewestStreams, SortError};
 use tailwater_types::{ClientId, ListingOrder, MAX_SORTED_STREAM_COUNT};
-use tokio::sync::SemaphorePermit;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until};
 
 use super::deadline::Deadline;
@@ -30,6 +30,8 @@ const IDLE_TIME_DIVISOR: u32 = 2;
 const MAX_SAVED_TIME: Duration = Duration::from_secs(2);
 /// A page is charged at most this for each group. Any further latency is a queue or an election.
 const MAX_GROUP_TIME: Duration = Duration::from_micros(50);
+/// Cluster-wide pages of one worker that may wait for the object store. Each holds up to a page of entries.
+const MAX_COLD_PAGE_COUNT: usize = 4;
 /// Further cluster-wide listings of one client are refused at once.
 const MAX_WAITING_PAGE_COUNT: usize = 16;
 
@@ -37,6 +39,7 @@ const MAX_WAITING_PAGE_COUNT: usize = 16;
 pub(super) struct ListingQueues {
     key_listings: FairSemaphore,
     cluster_listings: FairSemaphore,
+    cold_pages: Semaphore,
     /// No cluster-wide listing starts before this time.
     next_start_time: Cell<Instant>,
 }
@@ -74,6 +77,7 @@ impl ListingQueues {
         Self {
             key_listings: FairSemaphore::new(MAX_CONCURRENT_KEY_LISTING_COUNT, QUEUE_TIMEOUT),
             cluster_listings: FairSemaphore::new(1, QUEUE_TIMEOUT),
+            cold_pages: Semaphore::new(MAX_COLD_PAGE_COUNT),
             next_start_time: Cell::new(now.checked_sub(MAX_SAVED_TIME).unwrap_or(now)),
         }
     }
@@ -113,7 +117,7 @@ impl StreamService {
             (client.choose_client_id(request.subject_id), client.get_unsent_pages());
         let ListRequest { prefix, after, limit, includes_deleted, order, allows_read, .. } = request;
         let (queues, partitioning) = (&self.listing_queues, self.router.get_partitioning());
-        let (permit, page) = loop {
+        let (mut permit, mut page) = loop {
             unsent_pages.wait_for_capacity().await;
             let turn = if order == ListingOrder::NewestFirst || partitioning.find_key(&prefix).is_some() {
                 let refuse = || Problem::new(ErrorCode::Overloaded, "too many listings are waiting");
@@ -134,21 +138,25 @@ impl StreamService {
                 break turn;
             }
         };
-        let release_turn = move || {
-            drop(permit);
-            page.into_iter().for_each(|mut page| page.is_cold = true);
+        let (is_cluster_wide, mut cold_permit) = (page.is_some(), None);
+        let admit_cold_wait = move || {
+            drop(permit.take());
+            if let Some(mut page) = page.take() {
+                (page.is_cold, cold_permit) = (true, queues.cold_pages.try_acquire().ok());
+            }
+            !is_cluster_wide || cold_permit.is_some()
         };
         let (streams, next_after, has_more) = match order {
             ListingOrder::Name => {
                 let listing = self.router.list_streams(prefix, after, limit, includes_deleted).err_into();
-                let listing = self.release_on_cold_wait(Box::pin(listing), release_turn);
+                let listing = self.router.watch_cold_waits(Box::pin(listing), admit_cold_wait);
                 let Listing { streams, next_after } = deadline.limit_read(listing).await?;
                 (streams, next_after, None)
             }
             ListingOrder::NewestFirst => {
                 let listing = self.router.list_newest_streams(prefix, limit, includes_deleted);
                 let listing = listing.map_err(|error| self.describe_sort_error(error));
-                let listing = self.release_on_cold_wait(Box::pin(listing), release_turn);
+                let listing = self.router.watch_cold_waits(Box::pin(listing), admit_cold_wait);
                 let NewestStreams { streams, has_more } = deadline.limit_read(listing).await?;
                 (streams, None, Some(has_more))
             }

@@ -94,6 +94,25 @@ fn serve_hot_listings_and_inspections_beside_cold_ones() {
     verify_hot_request(10, "GET", "/v1/inspect/TIER", &[], String::new());
 }
 
+/// Each holds the entries of the groups that have answered.
+#[test]
+fn refuse_all_but_few_cluster_wide_listings_that_wait_for_the_store() {
+    run_test_with_config(GatewayConfig::default(), async |server| {
+        server.set_cold_filter(waits_for_store);
+        pause();
+        let start_listing = |_| {
+            let client = server.create_memory_client();
+            spawn_local(async move { client.send_get("/v1/streams?prefix=cold").await.get_status() })
+        };
+        let listings: Vec<_> = (0..20).map(start_listing).collect();
+        sleep(MAX_DELAY).await;
+        assert_eq!(listings.iter().filter(|listing| !listing.is_finished()).count(), 4);
+        for listing in listings.into_iter().filter(|listing| listing.is_finished()) {
+            assert_eq!(listing.await.unwrap(), 503);
+        }
+    });
+}
+
 #[test]
 fn serve_hot_forks_beside_cold_ones() {
     verify_hot_request(
