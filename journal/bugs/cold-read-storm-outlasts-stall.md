@@ -11,4 +11,6 @@ return within 45 s, and so removed what had metered them.
 **Fix.** A catch-up read that an overload refuses gets the next slot of the rate at which its worker serves such reads, at most 30 s ahead. Writes already had that rule. Live readers get no slot, so they do not wait
 behind a backlog of history.
 
+The first version had separate slots for the two refusals. A delay is at most half of its backlog's age, so each change from one refusal to the other began with short delays, and 170,000 refusals a second. They now share one backlog.
+
 **Test.** `spread_the_retries_of_history_readers_in_a_lasting_overload` in `crates/gateway/tests/http/overload.rs` fails without the fix.

@@ -90,9 +90,8 @@ impl MeteredSlotQueue {
 
 #[derive(Default)]
 pub(super) struct RetrySchedule {
-    reads: SlotQueue,
-    /// For the catch-up reads that an overload refuses, as when the readers of `reads` return.
-    history_reads: MeteredSlotQueue,
+    /// The readers that have waited for the store cause an overload when it returns, so both have one backlog.
+    reads: MeteredSlotQueue,
     served_history_count: Cell<u64>,
     writes: MeteredSlotQueue,
     refusal_count: Cell<u64>,
@@ -106,8 +105,8 @@ impl RetrySchedule {
 
     /// Returns the seconds that a reader must wait for the object store.
     pub fn reserve_read_slot(&self, now: Instant) -> u16 {
-        let interval = TARGET_READ_DELAY.saturating_sub(self.reads.get_backlog(now));
-        self.reads.reserve_slot(
+        let interval = TARGET_READ_DELAY.saturating_sub(self.reads.slots.get_backlog(now));
+        self.reads.slots.reserve_slot(
             now,
             interval.clamp(MIN_READ_SLOT_INTERVAL, READ_SLOT_INTERVAL),
             MAX_READ_DELAY,
@@ -120,12 +119,7 @@ impl RetrySchedule {
 
     /// Returns the seconds that a catch-up reader must wait in an overload. They return as fast as they are served.
     pub fn reserve_history_slot(&self, now: Instant) -> u16 {
-        self.history_reads.reserve_slot(
-            now,
-            self.served_history_count.get(),
-            MIN_HISTORY_SLOT_RATE,
-            MAX_READ_DELAY,
-        )
+        self.reads.reserve_slot(now, self.served_history_count.get(), MIN_HISTORY_SLOT_RATE, MAX_READ_DELAY)
     }
 
     /// Returns the time until the last writer's slot. It is zero while fewer writes are refused than stored.
@@ -172,6 +166,15 @@ mod tests {
             );
         }
         assert_eq!(simulate_outage(Duration::from_secs(60)).1, 0);
+    }
+
+    #[test]
+    fn keep_the_backlog_of_an_outage_in_the_overload_after_it() {
+        let (schedule, start_time) = (RetrySchedule::default(), Instant::now());
+        for index in 0..200_000 {
+            schedule.reserve_read_slot(start_time + Duration::from_micros(500) * index);
+        }
+        assert!(schedule.reserve_history_slot(start_time + Duration::from_secs(100)) >= 29);
     }
 
     /// At the peak, each of 96 workers gets 26 history reads a second.
