@@ -79,11 +79,11 @@ impl History {
         );
     }
 
-    fn observe_stream(&mut self, stream: &ListedStream, request: &Range<Tick>) {
+    fn observe_stream(&mut self, stream: &ListedStream, request: &Range<Tick>, epoch_start: u64) {
         let (version, metadata) =
             (stream.metadata_version.0, (stream.attributes.clone(), stream.info.expiry));
         // A forced recovery gives the last metadata before it the first version of its epoch.
-        let is_epoch_start = version % STREAM_IDS_PER_EPOCH == 0;
+        let is_epoch_start = version % STREAM_IDS_PER_EPOCH == 0 || version == epoch_start;
         let (&previous_version, (previous_metadata, _)) =
             self.versions.range(..version.max(1)).next_back().expect("version zero is known");
         let is_source = |update: &MetadataUpdate| {
@@ -132,6 +132,8 @@ impl History {
 struct Model {
     last_tick: Tick,
     streams: BTreeMap<StreamId, History>,
+    /// The random first version of each epoch after a recovery, which all streams share.
+    epoch_starts: BTreeMap<u64, u64>,
 }
 
 impl Model {
@@ -144,12 +146,22 @@ impl Model {
         self.streams.entry(stream_id).or_insert_with(|| History::new(name.clone(), self.last_tick))
     }
 
+    /// Returns the first version of the epoch of `version`. A client updates only versions that it knows, so that is the
+    /// first one which a listing shows.
+    fn record_epoch_start(&mut self, MetadataVersion(version): MetadataVersion) -> u64 {
+        match (version / STREAM_IDS_PER_EPOCH, version % STREAM_IDS_PER_EPOCH) {
+            (0, _) | (_, 0) => 0,
+            (epoch, _) => *self.epoch_starts.entry(epoch).or_insert(version),
+        }
+    }
+
     fn check_listing(&mut self, NewestStreams { streams, has_more }: &NewestStreams, request: &Range<Tick>) {
         // No later entry, and no omitted stream, may have been updated after this.
         let mut max_tick = Tick::MAX;
         for stream in streams {
+            let epoch_start = self.record_epoch_start(stream.metadata_version);
             let history = self.get_history(stream.info.stream_id, &stream.name);
-            history.observe_stream(stream, request);
+            history.observe_stream(stream, request, epoch_start);
             let bounds = history.find_update_bounds(stream);
             verify!(
                 CHECK,
