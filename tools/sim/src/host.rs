@@ -267,7 +267,7 @@ impl Host {
         let worker_count = draw_range(1..=settings.max_worker_count);
         NodeConfig {
             node_id: id,
-            zone: format!("zone-{}", id.0 % u32::from(settings.replica_count)),
+            zone: settings.get_zone(id),
             address: Machine::format_address(id),
             seeds: self
                 .cluster

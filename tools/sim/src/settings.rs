@@ -62,6 +62,10 @@ pub(crate) struct Settings {
 }
 
 impl Settings {
+    pub fn get_zone(&self, node: NodeId) -> String {
+        format!("zone-{}", node.0 % u32::from(self.replica_count))
+    }
+
     /// Returns three nodes with production limits, on healthy hardware.
     pub fn create_production_like() -> Self {
         let node = NodeConfig {

@@ -16,6 +16,8 @@ const CHECK: &str = "copy before erasure";
 pub(super) struct Redundancy {
     /// The nodes that have sent or acknowledged entries in each epoch after the first.
     holders: BTreeMap<(GroupId, u32), BTreeSet<NodeId>>,
+    /// The first sole voter of each such epoch.
+    survivors: BTreeMap<(GroupId, u32), NodeId>,
     /// The epoch of each replica that had committed entries in its run's last sample.
     epochs: BTreeMap<RunId, BTreeMap<GroupId, u32>>,
 }
@@ -50,6 +52,20 @@ impl Invariant for Redundancy {
         for status in &sample.groups {
             let epoch = get_epoch(status.term);
             let is_later = previous_epochs.get(&status.group).is_some_and(|&previous| previous < epoch);
+            if let [voter] = status.membership.voters[..]
+                && status.is_available
+                && epoch > 0
+                && cluster.settings.replica_count > 1
+            {
+                let survivor = *self.survivors.entry((status.group, epoch)).or_insert(voter);
+                // While only one zone is up, the planner may balance the replicas within it.
+                verify!(
+                    CHECK,
+                    cluster.settings.get_zone(voter) == cluster.settings.get_zone(survivor),
+                    "group {} moves from node {survivor} to node {voter} alone, in another zone",
+                    status.group
+                );
+            }
             if status.commit_index > LogIndex::ZERO {
                 self.epochs.entry(process.run_id).or_default().insert(status.group, epoch);
             } else if is_later {

@@ -13,9 +13,9 @@ use std::time::Duration;
 use tailwater_raft::get_epoch;
 use tailwater_router::{ClientClass, FeedError, RouterHandle};
 use tailwater_types::{
-    Bytes, CloseReason, ClusterVersion, Create, EventKind, Expiry, FeedConfig, GroupId, IncarnationCondition,
-    Operation, Outcome, Query, ReadStart, StreamError, StreamId, StreamName, build_registry_name,
-    compute_outbox_capacity, get_close_reason_name,
+    Bytes, CloseReason, ClusterVersion, Create, EventKind, Expiry, FEED_CONTENT_TYPE, FeedConfig, GroupId,
+    IncarnationCondition, Operation, Outcome, Query, ReadStart, StreamError, StreamId, StreamName,
+    build_registry_name, compute_outbox_capacity, get_close_reason_name,
 };
 use tokio::time::{Instant, sleep};
 
@@ -225,9 +225,14 @@ impl FeedWorkload {
 
     /// An interrupted creation can take effect after its deletion, and a recovery can undo that deletion. The client's
     /// stream then blocks the recovery's gap, so the feed has a real delay, and each retry adds a log entry.
+    /// Without that stream the feed stays, and must have no delay.
     pub async fn remove_blocked_feed(cluster: &Rc<Cluster>) {
         let client = Client::new(cluster).remove_timeout();
-        retry_until_ok(async || delete_contested_feed(&client).await).await;
+        let name = build_config(CONTESTED_FEED_ID, 1).build_partition_name(0);
+        let result = retry_until_ok(async || read_page(&client, &name, ReadStart::Tail).await).await;
+        if result.is_ok_and(|page| &*page.info.content_type != FEED_CONTENT_TYPE) {
+            retry_until_ok(async || delete_contested_feed(&client).await).await;
+        }
     }
 
     /// Runs after the faults. Waits until the events agree with the streams.
