@@ -20,7 +20,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Disk repair](disk-repair.md) | Repairing damaged files from peers |
 | [Row salvage](row-salvage.md) | Keeping the intact groups of a corrupt row store, and when a quarantine is deleted |
 | [Delta snapshots](delta-snapshots.md) | Catch-up that sends only the changed rows |
-| [Catch-up](catch-up.md) | Catching up with a group that overwrites its log during each snapshot |
+| [Catch-up](catch-up.md) | Catching up with a group that overwrites its log during each snapshot, and repairs under load or over slow links |
 | [Replica copies](replica-copies.md) | Snapshots as sorted tables, their pacing, and the estimates in the status |
 | [Forced recovery](forced-recovery.md) | A new quorum that gives no offset two meanings |
 | [Copied directories](copied-directories.md) | Fingerprints of the directory and the bucket, and the one trust function |
@@ -47,7 +47,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Client budgets and the scheduler](client-budgets.md) | Backpressure for heavy clients, and what it costs them |
 | [Memory budget](memory-budget.md) | Holding the resident size within `node.memory_budget` |
 | [Segment format](segment-format.md) | Block size and compression of fragments and objects |
-| [Full disks](full-disks.md) | The merge reserve, dropped key ranges, and placement by space |
+| [Full disks](full-disks.md) | The reserve and its division, dropped key ranges, and placement by space |
 
 ## Object storage
 
@@ -70,6 +70,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Retained segments](retained-segments.md) | Keeping the last copy of a lost object's bytes |
 | [Row archive](row-archive.md) | Moving the rows of idle streams to the bucket: the model, the tables, and what remains |
 | [Read admission](read-admission.md) | Queues instead of polling for reads, the request context, and fairness |
+| [Waits for the bucket](cold-waits.md) | Keeping requests that wait for the store from starving the others |
 | [Background pacing](background-pacing.md) | One pacer for replica copies, backlog uploads and merges |
 
 ## Requests
@@ -155,7 +156,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Load generator](load-generator.md) | An HTTP client that costs less than the server |
 | [Object-store server](object-server.md) | The S3 server for development and fault tests |
 | [Simulator](simulator.md) | Its design, and which check catches which planted bug |
-| [Bugs](bugs) | One file for each bug that an independent tester found: its cause, fix, cost and test |
+| [Bugs](bugs) | One file for each bug: its finder, symptom, cause, fix, cost and test |
 | [Cost of the fixes](cost-of-fixes.md) | Latency before and after those fixes |
 | [Bugs found by simulation](bugs-found-by-simulation.md) | Symptoms, causes and fixes |
 | [Bugs found by fault tests](bugs-found-by-fault-tests.md) | The same for real processes |

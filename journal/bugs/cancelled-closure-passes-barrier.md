@@ -8,7 +8,7 @@ same, even after the barrier had excluded that block's values.
 
 **Cause.** A cancellation covered only the queue of values, and a closure has its own headers outside that queue. TypeScript and Rust keep a closure in the state that their barrier covers.
 
-**Fix.** A closure that was requested before the cancellation counts as the producer's last value. A block requests it when its exit starts. It adopts no index, a read waits for it or
+**Fix** (838b6560). A closure that was requested before the cancellation counts as the producer's last value. A block requests it when its exit starts. It adopts no index, a read waits for it or
 excludes it, and its exclusion fails the producer with `producer_cancelled`. A read never excludes a block's closure while its event loop runs, because that would leave the readers waiting.
 
 **Cost.** A stream stays open if `fence_appends` excludes its closure, which is what a successor needs. It can also stay open until its writer timeout if a node refuses a value during a

@@ -6,6 +6,6 @@
 
 **Cause.** A [cold wait](../cold-waits.md) released the worker's only turn for cluster-wide listings. That turn was also the only bound on their merged entries, which take up to 2.3 MB each.
 
-**Fix.** At most four such listings of a worker wait for the bucket. A further one gets 503.
+**Fix** (3aed8be2). At most four such listings of a worker wait for the bucket. A further one gets 503.
 
 **Test.** `refuse_all_but_few_cluster_wide_listings_that_wait_for_the_store` in `crates/gateway/tests/http/cold_waits.rs` fails without the fix.

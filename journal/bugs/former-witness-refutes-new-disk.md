@@ -13,6 +13,6 @@
 **Cost.** Such a node connects to every member once. The message is not repeated, so a member that misses it can still [refute the disk](elections-ignore-witnesses.md).
 
 **What stays open.** Another tester (a model) restarted the current witnesses before the new disk started, so nobody was told. Sending the message after every empty start was not tried.
-It would connect each new node to all members, and a start without the volume would erase their evidence against backups of the real disk. `trust_new_disk_beside_former_witness_after_restart_of_current_ones` is expected to fail.
+It would connect each new node to all members, and a start without the volume would erase their evidence against backups of the real disk. `trust_new_disk_beside_former_observer_after_restart_of_current_ones` is expected to fail.
 
 **Test.** `trust_new_disk_after_return_of_former_witness` in `crates/node/tests/lifecycle/sole_voters.rs` fails without the fix. The tester's script passes.

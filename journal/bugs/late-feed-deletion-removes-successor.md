@@ -7,13 +7,12 @@ in its socket buffer. The new feed and its delivered events vanished, without a 
 
 **Cause.** The requests had no condition, although the clients repeat them.
 
-**Fix.** A listing has the version of the set of feeds, and `PUT` and `DELETE` take it as `?version=`. A feed's serial is the version that created it, so a deletion ignores later feeds. A creation needs the exact
+**Fix** (24bd5ad7). A listing has the version of the set of feeds, and `PUT` and `DELETE` take it as `?version=`. A feed's serial is the version that created it, so a deletion ignores later feeds. A creation needs the exact
 version, and the clients list again after a 412. No format changes.
 
 **Cost and limits.** Each call makes one more request. Nodes of release 0.3 ignore the parameter.
 
-A second tester showed that the clients still recreated a feed that was deleted between a creation's lost answer and its retry. A 412 after such an attempt now ends the call with an unknown outcome. That also
-happens if only another feed has changed meanwhile.
+The clients then still [recreated a deleted feed after a lost answer](retried-creation-revives-deleted-feed.md).
 
 **Tests.** `ignore_late_attempts_that_name_an_earlier_version` in `crates/cli/tests/cluster/feeds.rs` checks the server. `test_ignore_late_attempts_after_later_changes` and its TypeScript twin replay the
 clients' own requests, and fail without the clients' change. No test replays the Rust client's requests.

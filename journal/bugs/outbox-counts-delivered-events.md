@@ -6,7 +6,7 @@
 
 **Cause.** Delivered entries stay in the outbox until a completion, which costs a log entry. That waited for 5 to 15 s, or for 1,024 delivered entries, and a backlog delivers none.
 
-**Fix.** The completion is due when the outbox has 1,024 entries of either kind. A larger capacity would have helped only new feeds, because it is a field of the feed. Apply is unchanged.
+**Fix** (827297ed). The completion is due when the outbox has 1,024 entries of either kind. A larger capacity would have helped only new feeds, because it is a field of the feed. Apply is unchanged.
 
 **Cost.** A group with a backlog completes after each delivery, even a small one.
 

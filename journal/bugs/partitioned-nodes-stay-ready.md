@@ -17,7 +17,7 @@ The check that counts all members and the coordinator (`crates/node/src/health/m
 
 **Elsewhere.** The same verdict ends a node's tails, and makes it check whether its permit is outdated (`ownership/service/permit.rs`).
 
-**Fix.** A node is unready once it reaches no coordinator, and over two thirds of the other members have failed its calls. It keeps its leaderships and tails, unlike a node that has no quorum in most of its groups.
+**Fix** (a5ddf0b6). A node is unready once it reaches no coordinator, and over two thirds of the other members have failed its calls. It keeps its leaderships and tails, unlike a node that has no quorum in most of its groups.
 The small side may hold the quorum of some groups, which nobody else can serve.
 
 **What remains.** A small side that has the metadata group's quorum stays ready. So does a side with over a third of the nodes.

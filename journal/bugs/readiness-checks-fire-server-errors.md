@@ -14,6 +14,6 @@
 
 **Elsewhere** (not run): every state that is unready for over five minutes, such as a disk's replacement or a long catch-up, and the readiness probe in `tailwater.yaml`. The rule could use `tailwater_refusals_total`.
 
-**Fix.** The answers to health checks are not counted as errors.
+**Fix** (81b77200). The answers to health checks are not counted as errors.
 
 **Test.** `count_no_server_error_for_readiness_checks_of_drained_node` in `crates/cli/tests/cluster/monitoring.rs` fails without the fix.

@@ -10,6 +10,6 @@
 
 **Cause.** The join only logged its refusal, and the message depended only on whether the node had a cluster.
 
-**Fix.** The node keeps that refusal, and every `not_ready` answer has it.
+**Fix** (a5ddf0b6). The node keeps that refusal, and every `not_ready` answer has it.
 
 **Test.** `name_other_store_as_obstacle_of_new_node` in `crates/node/tests/lifecycle/store_binding.rs` checks the kept text.

@@ -15,7 +15,7 @@ has a quorum.
 **Cause.** `crates/node/src/report.rs` counts `RejoinProgress::AwaitingCoordinator` as one missing voter, and only a message from a coordinator ends it. The wait is deliberate, because the cached map may be
 outdated (`journal/placement.md` § What tests found). The manual omits it, and the message hides it.
 
-**Fix.** Without a coordinator, a node already calls the members about their maps. Once most of them have none that is newer, that confirms its own. If a later map gives it another replica, it is unready until that
+**Fix** (a5ddf0b6, 170e06f8). Without a coordinator, a node already calls the members about their maps. Once most of them have none that is newer, that confirms its own. If a later map gives it another replica, it is unready until that
 one is verified. While it waits, `/readyz` says so. The first fix changed only that message, and the tester's script still failed.
 
 **Test.** `become_ready_on_empty_disk_without_coordinator_once_most_nodes_confirm_the_map` in `crates/node/tests/lifecycle/readiness.rs`.

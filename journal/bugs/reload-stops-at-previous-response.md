@@ -21,7 +21,7 @@ its question after it.
 
 **Cost.** If such a request was lost, the lookups continue until it is 60 s old, as after any other.
 
-**The approval.** After that fix, the page still showed the approval request until the step started, and another answer in that time ran a second step. It now shows the approvals of the
+**The approval** (9cf0b93f, c7afca23). After that fix, the page still showed the approval request until the step started, and another answer in that time ran a second step. It now shows the approvals of the
 saved request, and sends no automatic request while that request may still arrive. After 60 s it asks again. It does not send the step by itself, because the tool may have run unseen if the
 resume route ignores `finished=true`. So after a lost request the user waits for up to 60 s. A replay of the previous response passes through the approval request, without waiting in it.
 

@@ -16,4 +16,4 @@
 a refused backup also learns later map versions, and two disks need not share a group whose generations could be compared.
 
 **Tests.** In `crates/node/tests/lifecycle/sole_voters.rs`, `lead_on_disk_that_was_replaced_during_store_outage` fails without the fix, and
-`lead_on_disk_that_was_replaced_without_store_and_witnesses` is expected to fail. The tester's script passes.
+`lead_on_disk_that_was_replaced_without_store_and_observers` is expected to fail. The tester's script passes.

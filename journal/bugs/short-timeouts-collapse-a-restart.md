@@ -17,7 +17,7 @@ All violations were `late_delivery`. In the second run, two nodes followed the s
 **Cause.** Shedding kept a queue of 100-400 ms, and held each refusal for at least 200 ms. So these clients saw neither their acknowledgements nor any `Retry-After`. They repeated their whole backlog every 0.4 s,
 while the others backed off as told. Most admitted writes were then copies, and an old copy also needs a search for its receipt.
 
-**Fix.** If over an eighth of a queue's writes are duplicates for half a second, it sheds from 20-80 ms on, until it has been short for 1.5 s. Meanwhile every other response holds its refusals for only 10 ms.
+**Fix** (55d6d085). If over an eighth of a queue's writes are duplicates for half a second, it sheds from 20-80 ms on, until it has been short for 1.5 s. Meanwhile every other response holds its refusals for only 10 ms.
 
 | Option | Verdict |
 |---|---|

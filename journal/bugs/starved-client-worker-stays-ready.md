@@ -6,7 +6,7 @@
 
 **Cause.** Peers judge a node by its acknowledgements, which a worker without groups does not send.
 
-**Fix.** A heartbeat has the longest time for which input has waited for such a worker since the previous one, beyond a cycle. Peers add it to the acknowledgement delay. So the node is still compared with others, and a
+**Fix** (82d1686f). A heartbeat has the longest time for which input has waited for such a worker since the previous one, beyond a cycle. Peers add it to the acknowledgement delay. So the node is still compared with others, and a
 uniform overload ejects nobody. The first version sent one sample, whose phase could miss periodic stalls in every other heartbeat.
 
 **Test.** `eject_node_whose_worker_for_clients_is_starved` in `crates/node/tests/lifecycle/worker_roles.rs` fails without the fix.

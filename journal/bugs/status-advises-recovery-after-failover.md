@@ -17,6 +17,6 @@ their reports, but keeps only the errors.
 
 **Elsewhere.** The advice to run `trust-disk` uses the same list of unreachable nodes.
 
-**Fix.** The coordinator's summary is used only if every node that it takes for silent also fails the direct call. Otherwise all nodes are polled, as without a coordinator.
+**Fix** (a5ddf0b6). The coordinator's summary is used only if every node that it takes for silent also fails the direct call. Otherwise all nodes are polled, as without a coordinator.
 
 **Test.** `advise_no_recovery_while_coordinator_of_large_cluster_lacks_reports` in `crates/node/tests/lifecycle/readiness.rs` fails without the fix.

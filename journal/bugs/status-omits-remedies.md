@@ -14,7 +14,7 @@
 
 **Cause.** Only groups without a leader had remedies. The estimate counted the under-replicated groups that had a leader, so a group that lost its leader looked rebuilt.
 
-**Fix.** The command prints a remedy for each of those states. It derives them from the nodes' fields, so `remedies` in the JSON still has only the commands that an outage needs. A group without a leader counts as
+**Fix** (d033de5c). The command prints a remedy for each of those states. It derives them from the nodes' fields, so `remedies` in the JSON still has only the commands that an outage needs. A group without a leader counts as
 remaining work.
 
 **What remains.** The first estimate of a real rebuild can still be wrong by a factor of ten. That was not examined.

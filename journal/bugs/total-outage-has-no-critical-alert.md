@@ -14,6 +14,6 @@
 
 **Elsewhere.** The dashboard's "Groups without a leader" has the same expression. Every critical rule also loses its input if the scrape token is refused. The second plain `keys rotate` after the token was issued revokes it (2 of 2).
 
-**Fix.** The critical alert `TailwaterAllNodesDown` fires when no scrape has succeeded for a minute, which also covers a refused token and an empty list of targets. The dashboard's panel shows "No data" in that state.
+**Fix** (849aeef9). The critical alert `TailwaterAllNodesDown` fires when no scrape has succeeded for a minute, which also covers a refused token and an empty list of targets. The dashboard's panel shows "No data" in that state.
 
 **Test.** `deploy/monitoring/alerts.test.yaml` runs in Prometheus's own `promtool`, and fails without the rule.
