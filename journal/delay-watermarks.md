@@ -33,13 +33,35 @@ completes or is reported by name. Timers are late by that age, however long the 
 A router announces such waits to all nodes every 2 s, so that large clusters and its own node start probing at once. Before cluster version 9, it stops the clocks instead.
 A refusal is no such wait, because its client can retry without end.
 
+A worker's own pause is such a wait too. It records an interval of 300 ms between two turns before it handles any probe, because its clients' sockets are still unread, and its responses unsent.
+
+## The end of a process
+
+A link reset of a node that was not delayed counted as the end of its process. That was [wrong in both directions](bugs/timers-trust-missing-evidence.md). Now only a `StopNotice`, or an answer of the next run, ends the wait before its 25 s.
+
+| Rejected evidence, none of it built | Why |
+|---|---|
+| A refused reconnection | A firewall with `reject` refuses it too |
+| An orderly close, and then a refused reconnection | A proxy that stops does both. And a killed process with unread input sends a reset |
+
+So after a SIGKILL without a restart, timers are up to 25 s late, instead of 5 s. The alternative was to delete streams behind a stopped proxy.
+
+## Retention
+
+Only a proposed `Expire` applies retention, and it carries the period. The leader adds the age of the lowest watermark to that period, or the age of the stream's first report plus 25 s. A later pass nominates a spared stream again.
+Such a proposal also starts the probes for a minute, and counts 25 s for a node that has not answered yet. So the first expiries after a quiet minute can take one or two more passes.
+
+Probing always would load clusters in which nothing is due for months. Letting `PostponeTimers` move retention would change apply, which does not know the period. Neither was built.
+
 ## Rules in detail
 
 - Urgent messages keep their order on a link. Before, the newest went first, so an answer could have overtaken a report.
 - A link reset may have lost reports, which the router repeats. Answers count again only for probes from 600 ms after the reset.
 - A late report without names stops the clock, whose own count can be past a deadline by then. So no further time is confirmed until the clock runs again.
 - The clock gets at most 8 s ahead of the watermark, because a spread of over 10 s would make each append rewrite its stream's expiry row. With a constant lag of 16 s, it runs at half speed.
-- A link reset of a node that was not delayed counts as the end of its process. That node holds no timer until it sends again.
+- A shard probes its own node too, whose other workers can stall alone.
+- A new run treats a member that it has not heard as silent since its own start.
+- A router tells a group's replicas when a refused client will retry, and they repeat its report until then, for up to 512 KiB of names in each shard.
 - A congestion ends when the watermark is 5 s past the last sign of congestion, or 25 s after that sign.
 - A node that has answered no probe of the last 25 s [holds no timer](bugs/unanswered-probes-stop-all-timers.md), even if its reports keep arriving.
 - A shard sends at most 200 probes a second to congested nodes, and as many to the others. Beyond 20 members, it therefore notices a congestion 5 ms later for each.
@@ -51,4 +73,4 @@ While a node is delayed, the shard's timers fire up to 0.7 s plus a round trip l
 [looks like a crashed one](bugs/undetectable-stream-use.md). An entry's time needs two more comparisons.
 
 On four idle processes with two workers each, the probes raised a node's CPU use from 2.8% to 3.5% of a core. Their cost in a large cluster was not measured. TTLs of 4 s ended up to 0.8 s after those 4 s without a fault,
-4.8 s after one node's SIGKILL or SIGTERM, and 22 s after its SIGSTOP. Those are single runs of the dev profile on a busy machine.
+and 22 s after one node's SIGSTOP. Writer timeouts were up to 3.9 s late around its SIGTERM. Those are single runs of the dev profile on a busy machine.

@@ -55,7 +55,7 @@ They count the time in which clients cannot reach any node.
 
 While a node delays or refuses a request that would restart a stream's timer, that timer does not fire, nor until its `Retry-After` and for 4 to 7 s afterwards. Other streams' timers
 pause only if the delayed ones cannot be named: when a worker has over 64 KiB of such names, or refuses a batch or a shared read without its body.
-Timers also [wait for the reports](delay-watermarks.md) of a congested or silent node, and for requests that wait without a name.
+Timers also [wait for the reports](delay-watermarks.md) of a congested or silent node, and for requests that wait without a name. Retention waits for the same reports, [without an entry](delay-watermarks.md#retention).
 
 A tail renews its stream's TTL, and so does a download. If its node crashes, pauses or is cut off, it counts for another 25 s, even if the stream's
 leader fails too. That is longer than a cut-off node keeps a tail open. The cluster cannot tell a paused node from a crashed one, so a longer pause does

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tailwater_placement::{ClusterDescriptor, MemberChange, MemberChangeError};
 use tailwater_tiering::{CatalogError, RestoreOptions, accept_restore_loss, load_source_branch};
-use tailwater_types::{NodeId, Partitioning};
+use tailwater_types::{ClusterVersion, Message, NodeId, Partitioning, StopNotice};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::control::ControlRequest;
@@ -177,11 +177,25 @@ impl Node {
         self.get_joined().is_none_or(|joined| joined.stop_claims.cancel_claim())
     }
 
+    /// Without the notice, the peers' timers wait for this node as if it were cut off.
+    fn announce_stop(&self) {
+        let local = &self.local;
+        if self.get_running().is_some()
+            && local.versions.get_cluster_version() >= ClusterVersion::RELEASE_0_4_REPAIRS
+        {
+            let notice = StopNotice { run_id: local.environment.run_id };
+            for node in local.addresses.list_nodes() {
+                local.workers.send_message(node, Message::StopNotice(notice));
+            }
+        }
+    }
+
     /// Closes the WAL and records a clean stop. The process must then exit.
     ///
     /// Records none if the object store at `url` and `endpoint` ignores create-only PUTs, or if it fails while every
     /// other voter answers.
     pub async fn record_clean_stop(&self, url: &str, endpoint: Option<&str>) {
+        self.announce_stop();
         let deadline = Instant::now() + CLEAN_STOP_TIMEOUT;
         if let Some((joined, running)) = self.get_joined().zip(self.get_running())
             && joined.stop_claims.record_clean_stop(&running.shared.wal, url, endpoint).await

@@ -1,7 +1,8 @@
 //! Delivers messages to the workers that they are addressed to, in batches.
 
 use tailwater_types::{
-    AttemptId, ForwardedMessage, Message, NodeId, WorkerIndex, WorkerSet, WriteOffer, extensible,
+    AttemptId, AwaitedRetries, ForwardedMessage, Message, NodeId, WorkerIndex, WorkerSet, WriteOffer,
+    extensible,
 };
 
 use crate::WorkerLayout;
@@ -144,6 +145,7 @@ impl MessageDispatcher {
             Message::Raft { group, .. }
             | Message::Request { group, .. }
             | Message::DelayedRequests { group, .. }
+            | Message::AwaitedRetries(AwaitedRetries { group, .. })
             | Message::Cancel(AttemptId { group, .. })
             | Message::OfferWrite(WriteOffer { attempt: AttemptId { group, .. }, .. })
             | Message::Unsubscribe { group, .. } => group.get_worker(shard_count),
@@ -151,7 +153,9 @@ impl MessageDispatcher {
             Message::Heartbeat(heartbeat) if usize::from(heartbeat.worker_count) == shard_count => {
                 heartbeat.worker
             }
-            Message::Heartbeat(_) | Message::UnnamedWait(()) => return select_first_workers(shard_count),
+            Message::Heartbeat(_) | Message::UnnamedWait(()) | Message::StopNotice(_) => {
+                return select_first_workers(shard_count);
+            }
             // The answer to a probe follows the reports of one router, so workers without groups answer too.
             Message::SubscriptionsLost { .. } | Message::LeaderHint(_) | Message::DelayProbe(_) => {
                 return all_workers;

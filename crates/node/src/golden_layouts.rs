@@ -26,6 +26,8 @@ fn match_golden_layouts() {
         .trace_type::<Message>("message")
         .trace_type::<(Heartbeat, NodeReport, NodeUsage)>("extensible values")
         .trace_type::<tailwater_types::DelayProbeAnswer>("probes of delays")
+        .trace_type::<tailwater_types::AwaitedRetries>("Message::AwaitedRetries")
+        .trace_type::<tailwater_types::StopNotice>("Message::StopNotice")
         .trace_type::<tailwater_types::LeaderHint>("Message::LeaderHint")
         .trace_type::<(VersionRange, ControlRequest)>("control request")
         .trace_type::<VersionReport>("response to GetVersions")

@@ -19,7 +19,7 @@ use tailwater_replication::{
     NodeCondition, RecoveredGroup, STATE_CHECK_INTERVAL, Shard, ShardConfig, TICK_INTERVAL,
 };
 use tailwater_router::{
-    FeedLimits, FeedTaskRunner, PendingTaskRunner, RouterConfig, RouterHandle, TailPolicy,
+    FeedLimits, FeedTaskRunner, MIN_UNNAMED_WAIT, PendingTaskRunner, RouterConfig, RouterHandle, TailPolicy,
 };
 use tailwater_storage::MAX_WAL_BATCH_BYTES;
 use tailwater_streams::PREFETCH_BATCH_LENGTH;
@@ -249,6 +249,7 @@ impl Worker {
             remote: RelayingSender::new(sender, &self.node, self.index),
         };
         let mut events = Vec::new();
+        let mut last_turn_time = self.start_time.elapsed();
         let mut tick_timer = pin!(sleep_until(Instant::now()));
         self.context.router.set_waker(poll_fn(|task| Poll::Ready(task.waker().clone())).await);
         poll_fn(|task| {
@@ -256,6 +257,12 @@ impl Worker {
                 self.node.workers.mailboxes.take_events(self.index, &mut events, task.waker());
             let turn_time = Instant::now();
             let now = turn_time - self.start_time;
+            // This precedes the answers to the probes of that time, because the clients' sockets are still unread.
+            let turn_interval = now.saturating_sub(std::mem::replace(&mut last_turn_time, now));
+            if turn_interval >= MIN_UNNAMED_WAIT {
+                let wait_start = self.context.router.record_pause(turn_interval, now);
+                self.context.shard.set_unnamed_wait_start(wait_start);
+            }
             // No request may be refused once a claim of the bucket has succeeded.
             if self.is_superseded {
                 self.update_condition();
@@ -440,6 +447,8 @@ impl Worker {
             | Message::DelayedRequests { .. }
             | Message::DelayProbe(_)
             | Message::DelayProbeAnswer(_)
+            | Message::StopNotice(_)
+            | Message::AwaitedRetries(_)
             | Message::Unsubscribe { .. }
             | Message::Cancel(_)
             | Message::OfferWrite(_)

@@ -1,16 +1,16 @@
 //! How far each node has reported its delayed requests by name.
 //!
 //! A report can itself wait for seconds in a socket, so its absence does not prove that a stream is idle. A shard
-//! therefore probes nodes: all while it has a short timer, and otherwise those that show congestion. An answer follows
+//! therefore probes nodes: all while it has a short timer or applies retention, and otherwise those that show congestion. An answer follows
 //! the node's earlier reports on their path, and advances its *watermark*, up to the oldest wait that the node cannot
 //! name. No timer fires on the time after the watermark of a node that is congested, or whose answer is overdue. See
 //! `journal/delay-watermarks.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tailwater_types::{ClusterVersion, DelayProbe, DelayProbeAnswer, Message, NodeId};
+use tailwater_types::{ClusterVersion, DelayProbe, DelayProbeAnswer, Message, NodeId, RunId};
 
 use crate::Shard;
 use crate::group::Context;
@@ -26,7 +26,9 @@ const MAX_REPORT_WAIT: Duration = Duration::from_millis(600);
 const RECOVERY_DURATION: Duration = Duration::from_secs(5).saturating_add(MAX_REPORT_WAIT);
 /// It also ends this long after that sign, when the node's routers have timed out the requests of that time. A node that
 /// has answered no probe of this time counts as cut off, and holds no timer until it answers again.
-const PROBING_TIMEOUT: Duration = Duration::from_secs(25);
+pub(crate) const PROBING_TIMEOUT: Duration = Duration::from_secs(25);
+/// Probes continue for this long after an expiry by retention, which exceeds the interval of the expiry job.
+const RETENTION_PROBING_DURATION: Duration = Duration::from_mins(1);
 
 /// The last answer of one worker.
 #[derive(Debug, Clone, Copy)]
@@ -80,14 +82,16 @@ impl ProbedNode {
 #[derive(Debug, Default)]
 pub(crate) struct DelayWatermarks {
     nodes: BTreeMap<NodeId, ProbedNode>,
-    /// The nodes that have sent nothing yet, or nothing since a link reset without an earlier delay. Such a reset is the
-    /// end of a process, so they hold no timer.
-    stopped_nodes: BTreeSet<NodeId>,
+    /// The runs that have announced their stop, which hold no timer. A link reset proves no stop, because a firewall or a
+    /// proxy also resets the links of a node that still has clients.
+    stopped_runs: BTreeMap<NodeId, RunId>,
     /// At most the watermark of each node that holds the timers, and absent only if there is none.
     min_watermark: Option<Duration>,
     /// The interval between the probes of a node that is not congested.
     routine_interval: Duration,
-    has_short_timers: bool,
+    /// Present while all members are probed.
+    routine_start: Option<Duration>,
+    retention_probing_end: Duration,
     /// The start of the oldest wait that this worker's router cannot name.
     unnamed_wait_start: Option<Duration>,
 }
@@ -106,20 +110,31 @@ impl DelayWatermarks {
     pub(crate) fn record_link_reset(&mut self, node: NodeId, now: Duration) {
         if let Some(state) = self.nodes.get_mut(&node) {
             state.min_probe_time = now + MAX_REPORT_WAIT;
-            if state.is_delayed(self.routine_interval, now) {
-                return;
-            }
         }
-        self.stopped_nodes.insert(node);
+    }
+
+    pub(crate) fn record_stop(&mut self, node: NodeId, run_id: RunId) {
+        self.stopped_runs.insert(node, run_id);
+    }
+
+    /// Records a message from the run `run_id` of `node`.
+    pub(crate) fn record_run(&mut self, node: NodeId, run_id: RunId) {
+        if self.stopped_runs.get(&node).is_some_and(|&stopped_id| stopped_id != run_id) {
+            self.stopped_runs.remove(&node);
+        }
+    }
+
+    fn lower_watermark(&mut self, watermark: Option<Duration>) {
+        self.min_watermark = self.min_watermark.into_iter().chain(watermark).min();
     }
 
     fn record_congestion(&mut self, node: NodeId, now: Duration) {
-        self.stopped_nodes.remove(&node);
         let state = self.nodes.entry(node).or_insert_with(|| ProbedNode::new(now));
         if state.congested_at.replace(now).is_none() {
             state.next_probe_at = now;
         }
-        self.min_watermark = self.min_watermark.into_iter().chain(state.find_watermark(now)).min();
+        let watermark = state.find_watermark(now);
+        self.lower_watermark(watermark);
     }
 }
 
@@ -136,27 +151,43 @@ impl Context {
         }
     }
 
+    /// Starts or continues the probes of all members. Returns for how long a request may have waited without a report.
+    pub(crate) fn request_watermarks(&mut self) -> Duration {
+        if !self.can_probe_nodes() {
+            return Duration::ZERO;
+        }
+        let (now, watermarks) = (self.now, &mut self.delay_watermarks);
+        watermarks.retention_probing_end = now + RETENTION_PROBING_DURATION;
+        let Some(start_time) = watermarks.routine_start else { return PROBING_TIMEOUT };
+        let measure_wait = |state: &ProbedNode| {
+            if state.get_answered_time() <= start_time && now < start_time + PROBING_TIMEOUT {
+                return PROBING_TIMEOUT;
+            }
+            state.find_watermark(now).map_or(Duration::ZERO, |watermark| now.saturating_sub(watermark))
+        };
+        let nodes = watermarks.nodes.iter().filter(|(node, _)| !watermarks.stopped_runs.contains_key(node));
+        nodes.map(|(_, state)| measure_wait(state)).max().unwrap_or_default()
+    }
+
     /// Adds the nodes that may get the renewal of a short timer, and removes those that need no further probe.
     fn update_probed_nodes(&mut self) {
         let (now, health, watermarks) = (self.now, &self.health, &mut self.delay_watermarks);
+        // Another worker of this node can stall alone.
+        let own_node = self.config.node_id;
         let is_routine =
-            |node| watermarks.has_short_timers && node != self.config.node_id && health.is_member(node);
+            |node| watermarks.routine_start.is_some() && (node == own_node || health.is_member(node));
         watermarks.nodes.retain(|&node, state| {
             let answered_time = state.get_answered_time();
             (state.congested_at)
                 .take_if(|time| answered_time >= *time + RECOVERY_DURATION || now >= *time + PROBING_TIMEOUT);
             state.congested_at.is_some() || is_routine(node)
         });
-        for node in health.iter_members().filter(|&node| is_routine(node)) {
-            watermarks.nodes.entry(node).or_insert_with(|| {
-                let silence = health.get_silence(node, now);
-                if silence >= PROBING_TIMEOUT {
-                    watermarks.stopped_nodes.insert(node);
-                }
-                ProbedNode::new(now.saturating_sub(silence))
-            });
+        for node in health.iter_members().chain([own_node]).filter(|&node| is_routine(node)) {
+            let silence = if node == own_node { Duration::ZERO } else { health.get_silence(node, now) };
+            // A node that this run has never heard may have been cut off just before it.
+            watermarks.nodes.entry(node).or_insert_with(|| ProbedNode::new(now.saturating_sub(silence)));
         }
-        watermarks.stopped_nodes.retain(|&node| !health.is_up(node) && health.is_member(node));
+        watermarks.stopped_runs.retain(|&node, _| health.is_member(node));
     }
 
     /// Runs in each tick.
@@ -164,14 +195,15 @@ impl Context {
         let (now, watermarks) = (self.now, &mut self.delay_watermarks);
         let congested_count = watermarks.nodes.values().filter(|state| state.congested_at.is_some()).count();
         watermarks.routine_interval = compute_probe_interval(watermarks.nodes.len());
-        watermarks.min_watermark = None;
+        watermarks.min_watermark = watermarks.routine_start.and(watermarks.unnamed_wait_start);
         let probe = DelayProbe {
             run_id: self.config.run_id,
             worker: self.config.worker,
             time_ms: now.as_millis() as u64,
         };
         for (&node, state) in &mut watermarks.nodes {
-            if state.is_delayed(watermarks.routine_interval, now) && !watermarks.stopped_nodes.contains(&node)
+            if state.is_delayed(watermarks.routine_interval, now)
+                && !watermarks.stopped_runs.contains_key(&node)
             {
                 let watermark = state.find_watermark(now);
                 watermarks.min_watermark = watermarks.min_watermark.into_iter().chain(watermark).min();
@@ -192,11 +224,13 @@ impl Context {
         let unnamed_wait =
             self.now.saturating_sub(self.delay_watermarks.unnamed_wait_start.unwrap_or(self.now));
         let unnamed_wait_ms = unnamed_wait.as_millis().try_into().unwrap_or(u32::MAX);
-        let answer = DelayProbeAnswer { probe, worker, worker_count, unnamed_wait_ms };
+        let run_id = Some(self.config.run_id);
+        let answer = DelayProbeAnswer { probe, worker, worker_count, unnamed_wait_ms, run_id };
         self.output.send_message(sender, Message::DelayProbeAnswer(answer));
     }
 
     pub(crate) fn receive_delay_probe_answer(&mut self, sender: NodeId, answer: DelayProbeAnswer) {
+        answer.run_id.inspect(|&run_id| self.delay_watermarks.record_run(sender, run_id));
         let Some(state) = self.delay_watermarks.nodes.get_mut(&sender) else { return };
         let probe_time = Duration::from_millis(answer.probe.time_ms);
         if answer.probe.run_id != self.config.run_id || probe_time < state.min_probe_time {
@@ -217,7 +251,7 @@ impl Context {
 
     /// Unlike a report by name, such a wait needs probes on this node too.
     fn record_unnamed_wait(&mut self, node: NodeId) {
-        if self.delay_watermarks.has_short_timers {
+        if self.delay_watermarks.routine_start.is_some() {
             self.delay_watermarks.record_congestion(node, self.now);
         }
     }
@@ -227,14 +261,20 @@ impl Shard {
     /// Runs with each heartbeat. A follower probes too, because it may be the next leader.
     pub(crate) fn plan_probes(&mut self) {
         let context = &mut self.context;
-        context.delay_watermarks.has_short_timers = context.can_probe_nodes()
-            && self.groups.iter().any(|group| context.machines.get_header(group.id).has_short_timers());
+        let needs_probes = context.can_probe_nodes()
+            && (context.now < context.delay_watermarks.retention_probing_end
+                || self.groups.iter().any(|group| context.machines.get_header(group.id).has_short_timers()));
+        let start_time = &mut context.delay_watermarks.routine_start;
+        *start_time = needs_probes.then(|| start_time.unwrap_or(context.now));
+        context.retention_holds.remove_ended_holds(context.now);
         context.update_probed_nodes();
     }
 
-    /// Sets when the oldest wait began that this worker's router cannot name. Call it in each tick.
+    /// Sets when the oldest wait began that this worker's router cannot name. Call it in each tick, and after a pause.
     pub fn set_unnamed_wait_start(&mut self, start_time: Option<Duration>) {
-        self.context.delay_watermarks.unnamed_wait_start = start_time;
+        let watermarks = &mut self.context.delay_watermarks;
+        watermarks.unnamed_wait_start = start_time;
+        watermarks.lower_watermark(watermarks.routine_start.and(start_time));
     }
 
     /// Handles a [`Message::UnnamedWait`] from `node`.

@@ -31,6 +31,8 @@ use crate::parking::ParkingBudget;
 use crate::proposals::ProposalContext;
 use crate::queries::QueryLimits;
 use crate::repair::Repair;
+use crate::retention_holds::RetentionHolds;
+use crate::retry_table::RetryTable;
 use crate::shard::FlushState;
 use crate::snapshot_fetch::SnapshotFetch;
 use crate::state_check::StateCheck;
@@ -62,6 +64,8 @@ pub(crate) struct Context {
     pub(crate) parking_budget: ParkingBudget,
     pub(crate) postponement_budget: PostponementBudget,
     pub(crate) delay_watermarks: DelayWatermarks,
+    pub(crate) retention_holds: RetentionHolds,
+    pub(crate) retry_table: RetryTable,
     pub(crate) page_windows: PageWindows,
     pub(crate) query_limits: QueryLimits,
     pub(crate) stored_requests: StoredRequests,
@@ -93,6 +97,8 @@ impl Context {
             parking_budget: ParkingBudget::default(),
             postponement_budget: PostponementBudget::default(),
             delay_watermarks: DelayWatermarks::default(),
+            retention_holds: RetentionHolds::default(),
+            retry_table: RetryTable::default(),
             page_windows: PageWindows::new(&config),
             query_limits: QueryLimits::new(&config),
             stored_requests: StoredRequests::default(),

@@ -477,6 +477,9 @@ impl Group {
         is_write: bool,
         context: &mut Context,
     ) {
+        if is_write {
+            context.retention_holds.add_holds(self.id, names, context.now, DELAY_REPORT_PAUSE);
+        }
         if self.get_led_term().is_none() {
             self.leader.clock.reported_pause_end = context.now + DELAY_REPORT_PAUSE;
             return;

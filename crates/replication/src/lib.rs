@@ -47,6 +47,8 @@ mod quorum_clock;
 mod reads;
 mod recovery;
 mod repair;
+mod retention_holds;
+mod retry_table;
 mod row_loads;
 mod shard;
 mod snapshot_fetch;

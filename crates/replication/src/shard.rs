@@ -150,6 +150,7 @@ impl Shard {
                     group.record_delayed_requests(&names, is_write, &mut self.context);
                 }
             }
+            Message::AwaitedRetries(retries) => self.context.retry_table.add_retries(retries, now),
             Message::Cancel(AttemptId { worker, request_id, .. }) => {
                 let requester = Requester { node: from, worker, request_id, is_low_rate: false };
                 self.cancel_stored_request(requester);
@@ -157,8 +158,12 @@ impl Shard {
             }
             Message::DelayProbe(probe) => self.context.answer_delay_probe(from, probe),
             Message::DelayProbeAnswer(answer) => self.context.receive_delay_probe_answer(from, answer),
+            Message::StopNotice(notice) => self.context.delay_watermarks.record_stop(from, notice.run_id),
             Message::OfferWrite(offer) => self.receive_offer(from, offer),
-            Message::Heartbeat(heartbeat) => self.receive_heartbeat(from, *heartbeat),
+            Message::Heartbeat(heartbeat) => {
+                self.context.delay_watermarks.record_run(from, heartbeat.run_id);
+                self.receive_heartbeat(from, *heartbeat);
+            }
             _ => {}
         }
     }

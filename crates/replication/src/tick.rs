@@ -42,6 +42,7 @@ impl Shard {
         if self.is_heartbeat_due() {
             self.send_heartbeats(wall_time);
             self.plan_probes();
+            self.report_awaited_retries();
             self.reduce_log_memory();
             for group in self.groups.iter().filter(|group| !group.is_frozen()) {
                 self.wal.queue_commit(group.id, &group.replica);

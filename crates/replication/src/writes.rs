@@ -222,9 +222,12 @@ impl Shard {
         &mut self,
         group: tailwater_types::GroupId,
         term: tailwater_types::Term,
-        command: Command,
+        mut command: Command,
         proposal_id: u64,
     ) {
+        if let Command::Expire { name, retention_ms: Some(retention_ms) } = &mut command {
+            self.context.extend_retention(group, name, retention_ms);
+        }
         match self.groups.mark_ready(group) {
             Some(group) if group.get_led_term() == Some(term) => {
                 group.queue_proposal(WaitingProposal::Command(command, proposal_id), &mut self.context);

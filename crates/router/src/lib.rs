@@ -41,4 +41,4 @@ pub use requests::{ClientClass, RequestTiming};
 pub use router::RouterStats;
 pub use tail::Tail;
 pub use tails::{TailPolicy, WatchOutcome};
-pub use unnamed_waits::UnnamedWait;
+pub use unnamed_waits::{MIN_UNNAMED_WAIT, UnnamedWait};

@@ -11,6 +11,8 @@ use crate::RouterHandle;
 use crate::config::Millis;
 use crate::requests::MIN_REPORTED_WAIT;
 
+/// A shorter wait holds no timer.
+pub const MIN_UNNAMED_WAIT: Duration = Duration::from_millis(MIN_REPORTED_WAIT);
 /// A wait counts for this long after its end, while its request completes or is reported by name.
 const GRACE_PERIOD: Millis = 4_000;
 
@@ -81,6 +83,16 @@ impl RouterHandle {
             waits.now
         });
         UnnamedWait { router: self.clone(), start_time }
+    }
+
+    /// Records that the worker has not run for `duration` until `now`, so that any request or response may have waited.
+    /// Returns what [`Self::update_unnamed_waits`] returns.
+    pub fn record_pause(&self, duration: Duration, now: Duration) -> Option<Duration> {
+        self.update_unnamed_waits(now);
+        self.update_router(|router| {
+            router.requests.get_unnamed_waits().record_wait(duration.as_millis() as Millis)
+        });
+        self.update_unnamed_waits(now)
     }
 
     /// Returns when the oldest unnamed wait began that still holds the timers. Call it before each tick, and pass the

@@ -344,6 +344,12 @@ pub enum Message {
     /// To all shards with groups: the sender's answers to probes have an [`DelayProbeAnswer::unnamed_wait_ms`]. From
     /// [`crate::ClusterVersion::RELEASE_0_4_REPAIRS`] on.
     UnnamedWait(#[serde(with = "crate::extensible")] ()),
+    /// To all shards with groups: this run of the sender serves no more clients, so timers need not wait for its answers.
+    /// From [`crate::ClusterVersion::RELEASE_0_4_REPAIRS`] on.
+    StopNotice(#[serde(with = "crate::extensible")] StopNotice),
+    /// To the shard that owns the group. Unlike repeated [`Message::DelayedRequests`], it outlasts the sender's process. From
+    /// [`crate::ClusterVersion::RELEASE_0_4_REPAIRS`] on.
+    AwaitedRetries(#[serde(with = "crate::extensible")] AwaitedRetries),
 }
 
 /// Names the leader of a group, or the candidate that is about to win. A wrong hint costs only a redirection.
@@ -355,6 +361,26 @@ pub struct LeaderHint {
     pub leader: NodeId,
     /// Its term.
     pub term: Term,
+}
+
+/// Names streams whose clients were told to retry later.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AwaitedRetries {
+    /// The streams' group.
+    pub group: GroupId,
+    /// Whether the retries would also restart a writer timeout.
+    pub is_write: bool,
+    /// For how long the receiver treats them as reported in [`Message::DelayedRequests`].
+    pub delay_seconds: u8,
+    /// The streams.
+    pub names: Vec<crate::StreamName>,
+}
+
+/// Announces a clean stop.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StopNotice {
+    /// The process run that ends.
+    pub run_id: RunId,
 }
 
 /// Measures how far the [`Message::DelayedRequests`] of a node have arrived.
@@ -379,6 +405,8 @@ pub struct DelayProbeAnswer {
     pub worker_count: u8,
     /// The age of the oldest wait of a request that the worker does not report by name, or zero.
     pub unnamed_wait_ms: u32,
+    /// The answering process run.
+    pub run_id: Option<RunId>,
 }
 
 impl Message {
@@ -394,7 +422,9 @@ impl Message {
             Self::DelayedRequests { .. }
             | Self::DelayProbe(_)
             | Self::DelayProbeAnswer(_)
-            | Self::UnnamedWait(()) => true,
+            | Self::UnnamedWait(())
+            | Self::AwaitedRetries(_)
+            | Self::StopNotice(_) => true,
             Self::Forwarded(message) => matches!(message.content, crate::ForwardedContent::Report(_)),
             _ => false,
         }

@@ -41,6 +41,40 @@ fn send_heartbeats_from_shards_and_answer_delay_probes_from_all_workers() {
 }
 
 #[test]
+fn include_pause_in_the_first_answers_to_delay_probes() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..8).await;
+        *launcher.network.recorded_messages.lock() = Some(Vec::new());
+        let probe = DelayProbe { run_id: RunId(2), worker: 0, time_ms: 0 };
+        let mut dispatcher = MessageDispatcher::new(processes[0].node.get_mailboxes().clone(), 0);
+        dispatcher.dispatch_message(NodeId(2), Message::DelayProbe(probe), 0);
+        dispatcher.flush_batches();
+        tokio::time::advance(Duration::from_secs(7)).await;
+        sleep(Duration::from_millis(100)).await;
+
+        let messages = launcher.network.recorded_messages.lock().take().unwrap();
+        let wait_seconds = messages.into_iter().filter_map(|message| match message {
+            Message::DelayProbeAnswer(answer) => Some(answer.unnamed_wait_ms / 1000),
+            _ => None,
+        });
+        assert_eq!(wait_seconds.collect::<Vec<_>>(), [7, 7]);
+    });
+}
+
+#[test]
+fn announce_clean_stop_to_each_peer() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..8).await;
+        *launcher.network.recorded_messages.lock() = Some(Vec::new());
+        processes[0].node.record_clean_stop(launcher.store_url, None).await;
+        let messages = launcher.network.recorded_messages.lock().take().unwrap();
+        assert_eq!(messages.iter().filter(|message| matches!(message, Message::StopNotice(_))).count(), 2);
+    });
+}
+
+#[test]
 fn eject_node_whose_worker_for_clients_is_starved() {
     run_test(async |mut launcher| {
         launcher.shard_count = Some(1);

@@ -573,8 +573,8 @@ fn fire_timer_on_time_beside_responsive_nodes() {
 }
 
 #[test]
-fn await_silent_node_until_the_timeout_unless_its_process_has_ended() {
-    for (reset_delay_ms, hold_seconds) in [(0, 0), (3_000, 24)] {
+fn await_silent_node_until_the_timeout_despite_a_link_reset() {
+    for (reset_delay_ms, hold_seconds) in [(0, 24), (3_000, 24)] {
         let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
         cluster.advance_time(TIMEOUT - Duration::from_secs(1));
         cluster.isolate_node(3);
@@ -585,6 +585,114 @@ fn await_silent_node_until_the_timeout_unless_its_process_has_ended() {
         assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "reset_delay_ms={reset_delay_ms}");
         cluster.advance_time(Duration::from_secs(5));
         assert!(has_fired(&mut cluster, Timer::WriterTimeout), "reset_delay_ms={reset_delay_ms}");
+    }
+}
+
+#[test]
+fn await_no_run_that_has_announced_its_stop() {
+    for has_restarted in [false, true] {
+        let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
+        cluster.advance_time(TIMEOUT - Duration::from_secs(2));
+        let names = vec![build_name("stream")];
+        cluster.send_message(3, 1, Message::DelayedRequests { group: GROUP, is_write: false, names });
+        let run_id = cluster[3].last_heartbeat.unwrap().run_id;
+        cluster.send_message(3, 1, Message::StopNotice(tailwater_types::StopNotice { run_id }));
+        if has_restarted {
+            cluster.restart_node(3);
+            cluster.activate_newest_version();
+        }
+        cluster.advance_time(Duration::from_secs(1));
+        cluster.isolate_node(3);
+        cluster.advance_time(Duration::from_secs(5));
+        assert_eq!(has_fired(&mut cluster, Timer::WriterTimeout), !has_restarted);
+    }
+}
+
+#[test]
+fn await_stalled_worker_of_own_node() {
+    // The second worker of node 1 never answers.
+    let mut cluster = TestCluster::create_with(&NODES, |config| {
+        config.worker_count = if config.node_id.0 == 1 { 2 } else { 1 }
+    });
+    cluster.activate_newest_version();
+    cluster.call_node(1, build_write(Operation::Delete));
+    cluster.create_stream(Expiry::Retention, Some(5));
+    cluster.advance_time(Duration::from_secs(20));
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout));
+    cluster.advance_time(Duration::from_secs(7));
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout));
+}
+
+#[test]
+fn await_node_that_was_cut_off_before_the_start_of_the_leader() {
+    let mut cluster = TestCluster::create();
+    cluster.call_node(1, build_write(Operation::Delete));
+    cluster.create_stream(Expiry::Retention, Some(5));
+    cluster.isolate_node(3);
+    [1, 2].into_iter().for_each(|id| cluster.restart_node(id));
+    cluster.activate_newest_version();
+    cluster.advance_time(Duration::from_secs(20));
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout));
+    cluster.advance_time(Duration::from_secs(10));
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout));
+}
+
+#[test]
+fn hold_timer_until_the_retry_without_further_reports() {
+    for timer in [Timer::Ttl, Timer::WriterTimeout, Timer::Retention] {
+        let mut cluster = start_timer_with_probes(timer);
+        cluster.advance_time(TIMEOUT / 2);
+        let names = vec![build_name("stream")];
+        let retries =
+            tailwater_types::AwaitedRetries { group: GROUP, is_write: true, delay_seconds: 40, names };
+        cluster.send_message(2, 1, Message::AwaitedRetries(retries));
+        for _ in 0..2 {
+            cluster.advance_time(Duration::from_secs(21));
+            assert!(!has_fired(&mut cluster, timer), "{timer:?} has fired before the retry");
+        }
+        cluster.advance_time(Duration::from_secs(7));
+        assert!(has_fired(&mut cluster, timer), "{timer:?} has stopped");
+    }
+}
+
+#[test]
+fn hold_retention_for_silent_node_until_the_timeout() {
+    for (is_silent, max_delay_seconds) in [(false, 2), (true, 27)] {
+        let mut cluster = start_timer_with_probes(Timer::Retention);
+        cluster.advance_time(TIMEOUT - Duration::from_secs(1));
+        if is_silent {
+            cluster.isolate_node(3);
+        }
+        cluster.advance_time(Duration::from_secs(1));
+        for second in 0..max_delay_seconds {
+            let is_removed = has_fired(&mut cluster, Timer::Retention);
+            assert!(!is_removed || !is_silent || second >= 24, "the stream was removed after {second} s");
+            cluster.advance_time(Duration::from_secs(1));
+        }
+        assert!(has_fired(&mut cluster, Timer::Retention), "is_silent={is_silent}");
+    }
+}
+
+#[test]
+fn hold_retention_only_for_delayed_writes_of_the_stream() {
+    for (names, is_write, is_held) in [
+        (&["stream"][..], true, true),
+        (&[], true, true),
+        (&["stream"], false, false),
+        (&["other"], true, false),
+    ] {
+        let mut cluster = start_timer_with_probes(Timer::Retention);
+        cluster.advance_time(TIMEOUT - Duration::from_secs(1));
+        let mut is_removed = false;
+        for _ in 0..20 {
+            let names = names.iter().copied().map(build_name).collect();
+            cluster.send_message(2, 1, Message::DelayedRequests { group: GROUP, is_write, names });
+            cluster.advance_time(Duration::from_secs(2));
+            is_removed = has_fired(&mut cluster, Timer::Retention);
+        }
+        assert_eq!(is_removed, !is_held, "names={names:?}, is_write={is_write}");
+        cluster.advance_time(Duration::from_secs(5));
+        assert!(has_fired(&mut cluster, Timer::Retention), "names={names:?}, is_write={is_write}");
     }
 }
 

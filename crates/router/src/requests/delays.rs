@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tailwater_types::{ClusterVersion, GroupId, Message, Request, StreamName};
+use tailwater_types::{AwaitedRetries, ClusterVersion, GroupId, Message, Request, StreamName};
 
 use super::{Entry, Requests, State};
 use crate::RouterHandle;
@@ -34,13 +34,21 @@ enum ReportState {
     DueInNextInterval,
 }
 
+#[derive(Clone, Copy)]
+struct AwaitedRetry {
+    /// The stream is reported until this time.
+    retry_time: Millis,
+    /// The `retry_time` of the last [`AwaitedRetries`] with this stream.
+    announced_time: Millis,
+}
+
 /// The streams with a delayed request in the current [`REPETITION_INTERVAL`].
 #[derive(Default)]
 pub(super) struct DelayedStreams {
     states: FxHashMap<DelayKey, ReportState>,
     name_bytes: usize,
-    /// The refused requests whose clients were told to wait, and until when they are reported.
-    awaited_retries: FxHashMap<DelayKey, Millis>,
+    /// The refused requests whose clients were told to wait.
+    awaited_retries: FxHashMap<DelayKey, AwaitedRetry>,
     awaited_name_bytes: usize,
     /// All groups are reported without names until after this time.
     unknown_refusal_end: Option<Millis>,
@@ -83,13 +91,13 @@ impl DelayedStreams {
     fn add_awaited_retry(&mut self, key: DelayKey, retry_time: Millis) {
         let byte_count = count_name_bytes(&key);
         match self.awaited_retries.get_mut(&key) {
-            Some(time) => *time = retry_time.max(*time),
+            Some(retry) => retry.retry_time = retry_time.max(retry.retry_time),
             None if self.awaited_name_bytes + byte_count > MAX_NAME_BYTES => {
                 self.add_awaited_retry((key.0, key.1, None), retry_time)
             }
             None => {
                 self.awaited_name_bytes += byte_count;
-                self.awaited_retries.insert(key, retry_time);
+                self.awaited_retries.insert(key, AwaitedRetry { retry_time, announced_time: 0 });
             }
         }
     }
@@ -103,13 +111,33 @@ impl DelayedStreams {
     fn begin_interval(&mut self, now: Millis) {
         let mut retries = std::mem::take(&mut self.awaited_retries);
         retries.keys().for_each(|key| self.add_key(key.clone()));
-        retries.retain(|_, retry_time| *retry_time > now);
+        retries.retain(|_, retry| retry.retry_time > now);
         retries.shrink_to_fit();
         self.awaited_name_bytes = retries.keys().map(count_name_bytes).sum();
         self.awaited_retries = retries;
         self.states.retain(|_, state| std::mem::replace(state, ReportState::Due) != ReportState::Sent);
         self.states.shrink_to_fit();
         self.name_bytes = self.states.keys().map(count_name_bytes).sum();
+    }
+
+    /// Returns the retries that are later than their streams' leaders know.
+    fn take_unannounced_retries(&mut self, now: Millis) -> impl Iterator<Item = AwaitedRetries> + use<> {
+        let mut reports = BTreeMap::<_, Vec<_>>::new();
+        for ((group, is_write, name), retry) in &mut self.awaited_retries {
+            if let Some(name) = name
+                && retry.retry_time > now.max(retry.announced_time + REPETITION_INTERVAL)
+            {
+                retry.announced_time = retry.retry_time;
+                let delay_seconds = (retry.retry_time - now).div_ceil(1000).try_into().unwrap_or(u8::MAX);
+                reports.entry((*group, *is_write, delay_seconds)).or_default().push(name.clone());
+            }
+        }
+        reports.into_iter().map(|((group, is_write, delay_seconds), names)| AwaitedRetries {
+            group,
+            is_write,
+            delay_seconds,
+            names,
+        })
     }
 
     /// Returns the names for each group and kind of request. An empty list stands for all streams.
@@ -213,13 +241,20 @@ impl Requests {
             streams.begin_interval(self.now);
         }
         for ((group, is_write), names) in streams.take_due_names() {
-            let route = &self.routes[group.0 as usize];
-            // Only a reply reveals a new leader, and these requests have none.
-            let other_leader = route.leader.filter(|leader| !route.replicas.contains(leader));
-            for node in route.replicas.iter().copied().chain(other_leader) {
-                self.outgoing
-                    .push((node, Message::DelayedRequests { group, is_write, names: names.clone() }));
+            self.send_report(group, &Message::DelayedRequests { group, is_write, names });
+        }
+        if self.cluster_version >= ClusterVersion::RELEASE_0_4_REPAIRS {
+            for retries in self.delayed_streams.take_unannounced_retries(self.now) {
+                self.send_report(retries.group, &Message::AwaitedRetries(retries));
             }
         }
+    }
+
+    fn send_report(&mut self, group: GroupId, report: &Message) {
+        let route = &self.routes[group.0 as usize];
+        // Only a reply reveals a new leader, and these requests have none.
+        let other_leader = route.leader.filter(|leader| !route.replicas.contains(leader));
+        let nodes = route.replicas.iter().copied().chain(other_leader);
+        self.outgoing.extend(nodes.map(|node| (node, report.clone())));
     }
 }

@@ -151,6 +151,20 @@ fn repeat_report_of_refusal_until_the_retry_of_its_client() {
 }
 
 #[test]
+fn announce_time_of_retry_once_to_each_replica() {
+    use tailwater_types::{AwaitedRetries, ClusterVersion, GroupId, Message};
+    let (mut harness, cluster_version) = (Harness::new(), ClusterVersion::RELEASE_0_4_REPAIRS);
+    harness.router.set_feed_limits(tailwater_router::FeedLimits { cluster_version, ..Default::default() });
+    for _ in 0..3 {
+        harness.router.record_awaited_retry(Some((&build_name("a"), false)), Duration::from_secs(20));
+        harness.advance_time(500);
+    }
+    let names = vec![build_name("a")];
+    let retries = AwaitedRetries { group: GroupId(0), is_write: false, delay_seconds: 18, names };
+    assert_eq!(harness.messages, NODES.map(|node| (node, Message::AwaitedRetries(retries.clone()))));
+}
+
+#[test]
 fn follow_the_oldest_unnamed_wait_until_after_its_end() {
     let mut harness = Harness::new();
     let find_start_ms =

@@ -94,7 +94,7 @@ pub struct Harness {
     pub delay_reports: Vec<(NodeId, Vec<StreamName>)>,
     /// The request ID of each cancelled attempt.
     pub cancelled_ids: Vec<u64>,
-    messages: Vec<(NodeId, Message)>,
+    pub messages: Vec<(NodeId, Message)>,
 }
 
 impl Harness {
