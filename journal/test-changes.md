@@ -1208,4 +1208,63 @@ The verdicts are from a third independent tester (a model), who wrote none of th
 | f640d60e leaves no test on a real process | c710b84f restores it, outside CI |
 | 1bece3b2 no longer shows that a watch renews no TTL | fe1ae27c sets that TTL to 120 s |
 
-The other objections stand, among them the milder load generator and the higher limit on refusals.
+The [next section](#after-9cf0b93f) covers the other objections.
+
+## After 9cf0b93f
+
+A developer (a model) who wrote none of the weaker changes above went through those that were not restored. Nobody else has checked these restorations. They were run, but not with planted bugs.
+
+### Restored
+
+| Change | Now | Runs |
+|---|---|---|
+| 0aad3d07: one entry raised the limit on WAL batches for good | 3ad80502: an entry above half of the limit counts only in its own batch. The simulator fails any such entry but a feed's delivery, which has the production limit. Other tests still accept it | 400 swarm seeds |
+| 0852bb35: any refusal of a readmitted ID passed | 3ad80502: only that of a drive after which another has started empty | 40 seeds of the new `readmitted-node` |
+| 313d103f: a recovered group's sole voter could move anywhere | b32d2f27: only within its zone. The first form also forbade that, and was wrong | 1,410 seeds of five recovery scenarios |
+| 9d6ef853, 96cf9f6c: the contested feed was deleted after every recovery | b32d2f27: only if a client's stream blocks it. Its delay is then real, so the first form was wrong | 400 seeds of `feeds-recovery` |
+| 5fb321fb: the soak allowed 512 MiB | b1e446bc: 256 MiB, with two workers | One run, which peaked at 161 MiB |
+| 94bd0f2b: no test required `upgrade_not_finalized` | b1e446bc: `refuse_feeds_until_the_upgrade_is_finalized`, on the data of release 0.2 | 20 runs |
+| 205de340: the promise check allowed archiving before the finalization | b1e446bc: it is forbidden again below cluster version 5 | Only with release 0.3, where it does not apply |
+| b7861e68: no power loss met a recovery of entries after the checkpoint | b1e446bc: `finish_recovery_of_entries_after_checkpoint_despite_power_loss` has the earlier 1 s, at all 12 steps | Deterministic |
+| 4f1a1e0f: 30 s instead of 20 s to shed leaderships | b1e446bc: 24 s, in part. The nine steps need that since 60f5ab20 spaced them, so 20 s cannot hold | Deterministic |
+| 9aa528cc: the AI SDK's stress test skipped reloads | Since ea0a100f and 2b7215db | |
+| e80cf237: 15 s between restarts at the peak | The script has had no pause since 92ec5c41. The 30 minutes with faults were not repeated | |
+
+### Not restored
+
+| Change | Why |
+|---|---|
+| 9112343c: 110,000 instead of 20,000 refusals | The old limit cannot hold with the new delay. In the measured 100 s, at least 25,000 readers wait and return within 30 s, which makes 75,000 refusals. 20,000 needs the delays of minutes that failed the peak's check |
+| c9d9dd64: a tail may wait 20 s for its first answer instead of 2 s | The old rule needs a refusal of every tail that a worker cannot verify in 2 s, and each refusal costs a reconnection. Other reads keep the limit of 2 s |
+| 6cf0baff: blocked responses may keep half of their budget while memory is low | The old test required the defect: it reset the pages of ordinary clients. The new one has an exact bound |
+| 7124c7db: a feed that is created after a recovery needs no gap | The old check was wrong, because that feed has lost nothing. The exception stays wider than needed: one recovered group exempts all. The sampled terms lag, so they cannot tell which groups' recoveries followed the creation |
+| ea38c21c, 0ecd76b2, cafa1c61, 4d2f5a75: a milder load generator | It follows the clients, which changed too. Clients that repeat after 200 ms have [their own benchmark](bugs/short-timeouts-collapse-a-restart.md), which has run with the fix only on three nodes |
+| d8a10f53: a correct history became an expected failure | It has lost its majority, and has [the same disks and bucket](kept-entries.md#a-lost-claim) as a history within the fault model that needs the opposite result |
+| 8408c189, e1f546e8: a drill's original and copies of crashed nodes need a recovery | They cannot be told from outdated copies, which reused offsets. Until a recovered group has its voters, one disk is its majority, so the simulator loses none |
+| 37d78af, 4325479, ff48b13: no service after a crash of all nodes, or of a sole voter, in a store outage | The old tests required a defect: that start equals one of [old machines](bugs/old-machines-serve-without-bucket.md), which reused offsets |
+| daafa825, 99022fb: the 30 s exclude the connection and the upload | An upload may take 5 minutes, so they cannot count from its first byte. `docs/guarantees.md` omitted that, unlike `docs/http-api.md`, and states it since 18160b6a. That is **weaker in its words** |
+| 0598bdc: a simulated fork is cancelled after 27 s | The gateway does the same, and `answer_long_fork_in_time_and_continue_it_when_repeated` covers the bound |
+| 95cf3aab, c1c9af16, 9eaffb8f, efceaf39 | The old checks were wrong, as their verdicts say. f81d9ac3 and 79d8f3ae have narrowed the two exceptions that were too wide |
+| 31181b5b: the archive's p99 in short runs | It is a measurement, and the manual reports both series. The longer runs were not repeated |
+| cecaeba, d4eba46b: older versions of the AI SDK are refused | [Their faults](bugs/older-ai-sdk-repeats-text.md) are not fixed, so the old test cannot pass |
+
+18160b6a also adds exceptions to `docs/guarantees.md` that only other pages had: uses of a stream that the cluster cannot see, clocks that are set back, diverged replicas, and a plain `cluster claim-bucket`.
+
+### New changes
+
+The verdicts on ef43982b and 4f5fdf6d come from their differences in the simulator. The other rows are their authors' descriptions, and are **not checked yet**. Expected failures that must now pass are omitted.
+
+| Commit | Change |
+|---|---|
+| ef43982b | **Slightly weaker.** After the faults, the simulated operator follows any advice of `cluster recover` beside a refused intact disk. That recovery must lose nothing, but a wrong refusal of the disk no longer fails the seed |
+| 4f5fdf6d | **Slightly weaker.** If the recovery demands it, the operator starts the lost nodes on empty disks. Nothing checks that a copy has caused that demand |
+| ef43982b | `assert_append_is_kept_after_discarded_drill` repeats its recovery until it succeeds. The model requires no precision while a drill is not discarded |
+| 7fe2735f | The full promise check [adds a fault](promise-check.md#reaching-every-refusal) for each required refusal that its schedule has missed |
+| c8c3b9af | In the expected failure of an outdated seed, the empty node has only that seed. A variant that also reaches a current member must pass |
+| fc814d3b | `refuse_reservation_to_slow_follower_and_second_group` has the limit of the fix instead of 4.5 s. The test of a follower that needs a snapshot expects a rate of 10,000 to 10,500, which counts entry headers |
+| 4c8a8ec7, 5be8381d | A test of a full follower leaves 1/32 of the reserve instead of 1/8, in which its snapshot now fits. A test of deletions first lets the nodes drop their spare WAL files |
+| 80414c7c, 5e2456f2 | A tiering test expects `Missing` instead of `Unavailable`. The throttle's test has a path for each request |
+| 8f57d667 | Tests of the gateway and of replication replace that of the router's early verification. The other tests of watches have a TTL of 5 s instead of 120 s |
+| 0d22800c | Three tests on a shared link replace a `todo` for batches. A Python test of an abandoned request also accepts a reset |
+| eb70354a, 489c62cd, d57b5299 | The test of a hung row read uses the real row store. That of equal forks has 40 requests instead of 4. The gateway's test server has a partition delimiter |
+| 5fe89686, 24bbf6d8 and others | Scripts of fixed bugs are deleted, each after it had passed once |
