@@ -1218,7 +1218,7 @@ A developer (a model) who wrote none of the weaker changes above went through th
 
 | Change | Now | Runs |
 |---|---|---|
-| 0aad3d07: one entry raised the limit on WAL batches for good | 3ad80502: an entry above half of the limit counts only in its own batch. The simulator fails any such entry but a feed's delivery, which has the production limit. Other tests still accept it | 400 swarm seeds |
+| 0aad3d07: one entry raised the limit on WAL batches for good | 3ad80502: an entry above half of the limit counts only in its own batch. The simulator fails any such entry but a feed's delivery or a fork's page, which have the production limit. The first form omitted that page, and wrongly failed swarm seed 83000558. Other tests still accept it | 400 swarm seeds |
 | 0852bb35: any refusal of a readmitted ID passed | 3ad80502: only that of a drive after which another has started empty | 40 seeds of the new `readmitted-node` |
 | 313d103f: a recovered group's sole voter could move anywhere | b32d2f27: only within its zone. The first form also forbade that, and was wrong | 1,410 seeds of five recovery scenarios |
 | 9d6ef853, 96cf9f6c: the contested feed was deleted after every recovery | b32d2f27: only if a client's stream blocks it. Its delay is then real, so the first form was wrong | 400 seeds of `feeds-recovery` |

@@ -165,7 +165,7 @@ impl WalWriter {
         let start_offset = self.buffer.len();
         codec::encode_into(record, &mut self.buffer);
         if cfg!(debug_assertions) {
-            // The simulator lowers the limit, but not the size of a feed's deliveries. It checks all other entries itself.
+            // The simulator lowers the limit, but not the size of feed deliveries and fork pages. It checks other entries itself.
             let excess_bytes = (self.buffer.len() - start_offset).saturating_sub(self.max_batch_bytes / 2);
             self.record_excess_bytes = self.record_excess_bytes.max(excess_bytes);
         }

@@ -14,7 +14,7 @@ use crate::random::{draw_chance, draw_duration, draw_magnitude, draw_option, dra
 /// Longer than any outage during which a copy of the cluster runs, and shorter than the wait for recovery.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(40);
 
-/// Only the delivery of a feed exceeds the largest record by more than this, with the few streams and nodes of a swarm.
+/// Only a feed's delivery and a fork's page exceed the largest record by more than this, with the few streams and nodes of a swarm.
 const MAX_MAINTENANCE_ENTRY_BYTES: usize = 32 << 10;
 
 /// See [`Settings::faulty_node`].

@@ -2,7 +2,7 @@
 
 use tailwater_storage::MAX_WAL_BATCH_BYTES;
 use tailwater_streams::LogRecord;
-use tailwater_types::{Message, NodeId, Operation, Payload, RaftBody};
+use tailwater_types::{ForkStep, Message, NodeId, Operation, Payload, RaftBody};
 
 use super::Invariant;
 use crate::cluster::Cluster;
@@ -25,22 +25,19 @@ fn get_max_entry_bytes(cluster: &Cluster) -> usize {
     cluster.settings.max_record_bytes + RECORD_OVERHEAD_BYTES
 }
 
-fn is_feed_command(command: &[u8]) -> bool {
-    let record = LogRecord::decode(command).ok();
-    let write = record.as_ref().and_then(LogRecord::get_stream_command);
-    write.is_some_and(|write| matches!(write.operation, Operation::Feed(_)))
-}
-
 impl Memory {
-    /// Only the size of a feed's batch does not shrink with the settings.
+    /// Only the sizes of a feed's batch and of a fork's page do not shrink with the settings.
     fn check_large_command(&mut self, cluster: &Cluster, command: &[u8]) {
-        let byte_count = command.len();
-        let batch_bytes = if is_feed_command(command) {
-            self.max_feed_batch_bytes = self.max_feed_batch_bytes.max(byte_count);
-            MAX_WAL_BATCH_BYTES
-        } else {
-            cluster.settings.node.tuning.max_wal_batch_bytes.unwrap_or(MAX_WAL_BATCH_BYTES)
-        };
+        let (byte_count, record) = (command.len(), LogRecord::decode(command).ok());
+        let batch_bytes =
+            match record.as_ref().and_then(LogRecord::get_stream_command).map(|write| &write.operation) {
+                Some(Operation::Feed(_)) => {
+                    self.max_feed_batch_bytes = self.max_feed_batch_bytes.max(byte_count);
+                    MAX_WAL_BATCH_BYTES
+                }
+                Some(Operation::Fork(step)) if matches!(**step, ForkStep::Copy { .. }) => MAX_WAL_BATCH_BYTES,
+                _ => cluster.settings.node.tuning.max_wal_batch_bytes.unwrap_or(MAX_WAL_BATCH_BYTES),
+            };
         verify!(
             CHECK,
             byte_count <= batch_bytes / 2,
