@@ -34,6 +34,7 @@ A router announces such waits to all nodes every 2 s, so that large clusters and
 A refusal is no such wait, because its client can retry without end.
 
 A worker's own pause is such a wait too. It records an interval of 300 ms between two turns before it handles any probe, because its clients' sockets are still unread, and its responses unsent.
+A pause also extends the 4 s of earlier waits, up to 25 s from their start. Without that, a request that spanned several pauses of a starved worker lost its hold, and 21 of 300 timers still fired.
 
 ## The end of a process
 

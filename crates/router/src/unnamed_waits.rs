@@ -15,6 +15,8 @@ use crate::requests::MIN_REPORTED_WAIT;
 pub const MIN_UNNAMED_WAIT: Duration = Duration::from_millis(MIN_REPORTED_WAIT);
 /// A wait counts for this long after its end, while its request completes or is reported by name.
 const GRACE_PERIOD: Millis = 4_000;
+/// No request progresses during a pause, which therefore extends the grace periods, up to this long after a wait's start.
+const MAX_EXTENDED_WAIT: Millis = 25_000;
 
 /// The times are those of the worker's monotonic clock, which unlike the router's counts a pause.
 #[derive(Default)]
@@ -23,7 +25,7 @@ pub(crate) struct UnnamedWaits {
     now: Millis,
     /// The number of [`UnnamedWait`]s for each start time.
     running_counts: BTreeMap<Millis, usize>,
-    /// The start time of an ended wait, and the end of its grace period. Both increase strictly.
+    /// The start time of an ended wait, and the end of its grace period. Neither decreases.
     ended_waits: VecDeque<(Millis, Millis)>,
 }
 
@@ -43,6 +45,15 @@ impl UnnamedWaits {
         if self.ended_waits.back().is_none_or(|&(_, time)| time < end_time) {
             self.ended_waits.push_back((start_time, end_time));
         }
+    }
+
+    fn record_pause(&mut self, duration: Millis, now: Millis) {
+        for (start_time, end_time) in &mut self.ended_waits {
+            *end_time = (*end_time + duration).min(*start_time + MAX_EXTENDED_WAIT).max(*end_time);
+        }
+        self.set_time(now);
+        // It is kept even beside an older wait with the same end, which reaches `MAX_EXTENDED_WAIT` first.
+        self.ended_waits.push_back((now.saturating_sub(duration), now + GRACE_PERIOD));
     }
 
     pub fn find_start_time(&self) -> Option<Millis> {
@@ -88,11 +99,11 @@ impl RouterHandle {
     /// Records that the worker has not run for `duration` until `now`, so that any request or response may have waited.
     /// Returns what [`Self::update_unnamed_waits`] returns.
     pub fn record_pause(&self, duration: Duration, now: Duration) -> Option<Duration> {
-        self.update_unnamed_waits(now);
         self.update_router(|router| {
-            router.requests.get_unnamed_waits().record_wait(duration.as_millis() as Millis)
-        });
-        self.update_unnamed_waits(now)
+            let waits = router.requests.get_unnamed_waits();
+            waits.record_pause(duration.as_millis() as Millis, now.as_millis() as Millis);
+            waits.find_start_time().map(Duration::from_millis)
+        })
     }
 
     /// Returns when the oldest unnamed wait began that still holds the timers. Call it before each tick, and pass the

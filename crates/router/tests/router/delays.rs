@@ -165,6 +165,15 @@ fn announce_time_of_retry_once_to_each_replica() {
 }
 
 #[test]
+fn count_consecutive_pauses_as_one_wait_of_up_to_25_seconds() {
+    let (harness, pause) = (Harness::new(), Duration::from_secs(5));
+    for (pause_count, expected_start_index) in (1..).zip([0, 0, 0, 0, 1, 2]) {
+        let start_time = harness.router.record_pause(pause, harness.now + pause * pause_count);
+        assert_eq!(start_time, Some(harness.now + pause * expected_start_index), "pause_count={pause_count}");
+    }
+}
+
+#[test]
 fn follow_the_oldest_unnamed_wait_until_after_its_end() {
     let mut harness = Harness::new();
     let find_start_ms =
