@@ -74,7 +74,9 @@ impl SpaceRetries {
                 let taken_bytes = initial_bytes.saturating_sub(available_bytes);
                 let min_usable_bytes = match has_staged_pages && !has_turn {
                     true => 0,
-                    false => initial_bytes.max(available_bytes) + taken_bytes / SPACE_GROWTH_DIVISOR + 1,
+                    false => initial_bytes
+                        .max(available_bytes)
+                        .saturating_add(taken_bytes / SPACE_GROWTH_DIVISOR + 1),
                 };
                 let condition =
                     RetryCondition { min_usable_bytes, deadline, needs_turn: has_turn || has_staged_pages };
@@ -83,5 +85,25 @@ impl SpaceRetries {
             Err(_) => {}
         }
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A file system without a size limit can report nearly `u64::MAX` available bytes.
+    #[tokio::test(start_paused = true)]
+    async fn delay_repeated_copy_that_has_filled_a_disk_without_size_limit() {
+        let retries = SpaceRetries::default();
+        let measure_bytes = async || Ok(u64::MAX - 1000);
+        for _ in 0..2 {
+            let error = StoreError::DiskFull { available_bytes: 0, has_staged_pages: true };
+            let fetch = async { Err::<(), _>(error.into()) };
+            retries.run_fetch(GroupId(0), true, measure_bytes(), fetch).await.unwrap_err();
+        }
+        retries.run_fetch(GroupId(0), true, measure_bytes(), async { Ok(()) }).await.unwrap_err();
+        tokio::time::sleep(EXISTING_REPLICA_DELAY.minimum).await;
+        retries.run_fetch(GroupId(0), true, measure_bytes(), async { Ok(()) }).await.unwrap();
     }
 }
