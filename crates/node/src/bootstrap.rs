@@ -441,7 +441,7 @@ impl EmptyNode {
                     None => self.find_bucket_obstacle(cluster_id).await,
                     obstacle => obstacle,
                 };
-                self.node.join_obstacle.lock().clone_from(&obstacle);
+                self.node.start_obstacle.lock().clone_from(&obstacle);
                 if let Some(obstacle) = obstacle {
                     tracing::warn!("{obstacle}");
                     break;

@@ -45,6 +45,15 @@ pub enum NodeError {
         /// Who has the other recovery.
         holder: &'static str,
     },
+    /// This directory has a recovery that the cluster has not had.
+    #[error(
+        "this data directory is from a run of `cluster recover` with epoch {epoch} that neither the bucket nor the running \
+         nodes know, as after a test of a backup; check object_store.*, or start this node on an empty directory"
+    )]
+    ForeignRecovery {
+        /// The epoch of that recovery.
+        epoch: u32,
+    },
     /// The seeds' cluster does not accept this empty node.
     #[error("cannot join cluster {cluster_id}: {cause}")]
     NotAdmitted {

@@ -45,8 +45,8 @@ pub(crate) struct LocalNode {
     pub sample_load: OnceLock<SampleLoad>,
     /// See [`crate::legacy_stop_time`].
     pub legacy_stop_time: OnceLock<UnixMillis>,
-    /// Why this empty node has declined to join the cluster of its seeds.
-    pub join_obstacle: Mutex<Option<String>>,
+    /// Why this node does not continue its start, if an operator can end that.
+    pub start_obstacle: Mutex<Option<String>>,
     random: Mutex<StdRng>,
 }
 
@@ -65,7 +65,7 @@ impl LocalNode {
             overrides: SettingOverrides::default(),
             sample_load: OnceLock::new(),
             legacy_stop_time: OnceLock::new(),
-            join_obstacle: Mutex::default(),
+            start_obstacle: Mutex::default(),
             random: Mutex::new(StdRng::seed_from_u64(environment.seed)),
             config,
             environment,

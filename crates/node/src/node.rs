@@ -203,9 +203,9 @@ impl Node {
         Some(self.get_joined()?.cluster.descriptor.clone())
     }
 
-    /// Returns why this empty node has declined to join the cluster of its seeds.
-    pub fn find_join_obstacle(&self) -> Option<String> {
-        self.local.join_obstacle.lock().clone()
+    /// Returns why this node does not continue its start, if an operator can end that.
+    pub fn find_start_obstacle(&self) -> Option<String> {
+        self.local.start_obstacle.lock().clone()
     }
 
     /// Returns the workers' input queues, for the transport.

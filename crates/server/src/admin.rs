@@ -118,11 +118,11 @@ pub(crate) async fn handle_admin_request(
 
 /// Explains why a starting node does not serve streams.
 pub(crate) fn describe_startup(server: &Server) -> String {
-    match (server.node.get_descriptor(), server.node.find_join_obstacle()) {
-        (Some(_), _) => {
+    match (server.node.get_descriptor(), server.node.find_start_obstacle()) {
+        (Some(_), None) => {
             "the node is checking its node.id and its object store, or recovering its data directory".into()
         }
-        (None, Some(obstacle)) => obstacle,
+        (_, Some(obstacle)) => obstacle,
         (None, None) => "the node has no cluster; run `tailwater cluster init` or start its seeds".into(),
     }
 }

@@ -57,6 +57,7 @@ impl StatusReport {
                     release: RELEASE.into(),
                     zone: config.zone.clone(),
                     address: config.address.clone(),
+                    remedy: node.start_obstacle.lock().clone(),
                     ..NodeReport::default()
                 },
             },

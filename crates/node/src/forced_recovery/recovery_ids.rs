@@ -2,7 +2,7 @@
 //!
 //! Their logs have equal terms and different entries, so their replicas must never exchange a message. The record has
 //! a random ID for each epoch, and each node saves the IDs before it is forced into one. A node with a saved ID starts
-//! only once the bucket or a running peer has shown that the cluster has no other ID for that epoch.
+//! only once the bucket or a running peer has shown that the cluster has the same ID.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -65,9 +65,13 @@ impl RecoveryRecords {
         answers.take_until(sleep(QUERY_TIMEOUT)).filter_map(async |(_, answer)| answer.ok()?).collect().await
     }
 
-    /// Loads the saved IDs, and waits until the bucket answers, a running peer has all of them, or `is_resumed`.
-    /// Fails if either has another ID for one of their epochs.
+    /// Loads the saved IDs, and waits until the bucket or a running peer has all of them, or `is_resumed`.
+    /// Fails if either has another ID for one of their epochs, or if the bucket and all running peers lack one.
     pub(crate) async fn verify_recovery_ids(&self, is_resumed: impl Fn() -> bool) -> Result<(), NodeError> {
+        self.wait_for_confirmation(is_resumed).await.inspect(|()| *self.node.start_obstacle.lock() = None)
+    }
+
+    async fn wait_for_confirmation(&self, is_resumed: impl Fn() -> bool) -> Result<(), NodeError> {
         let disk = self.node.environment.disk.clone();
         let content =
             self.node.environment.executor.run(Priority::Checkpoint, move || disk.read_file(PATH)).await;
@@ -77,23 +81,41 @@ impl RecoveryRecords {
         };
         self.recovery_ids.lock().clone_from(&own);
         // The request continues while the node asks its peers, so that a slow store only delays it.
-        let mut record = pin!(retry_request(|| self.load_recovery_record()));
+        let load_record = || self.load_recovery_record();
+        let mut request = pin!(retry_request(load_record));
         loop {
             let addresses = self.cluster.list_observer_addresses();
             let (peer_ids, record) =
-                futures::join!(self.collect_peer_ids(&addresses), timeout(QUERY_TIMEOUT, &mut record));
+                futures::join!(self.collect_peer_ids(&addresses), timeout(QUERY_TIMEOUT, &mut request));
             if let Ok(record) = &record {
                 require_same_ids(&own, &record.recovery_ids, "the bucket")?;
             }
             // The peers may use another copy of the bucket.
             peer_ids.iter().try_for_each(|ids| require_same_ids(&own, ids, "a running node"))?;
-            let has_all_ids = |ids: &RecoveryIds| own.keys().all(|epoch| ids.contains_key(epoch));
-            if record.is_ok() || peer_ids.iter().any(has_all_ids) || is_resumed() {
+            let find_unknown_epoch =
+                |ids: &RecoveryIds| own.keys().copied().find(|epoch| !ids.contains_key(epoch));
+            let bucket_ids = record.as_ref().ok().map(|record| &record.recovery_ids);
+            if peer_ids.iter().chain(bucket_ids).any(|ids| find_unknown_epoch(ids).is_none()) {
                 return Ok(());
             }
-            tracing::warn!(
-                "not starting until the object store or a running node answers, or `cluster resume` runs"
+            // A later epoch would replace the replicas of those peers.
+            if let Some(epoch) = bucket_ids.and_then(find_unknown_epoch).filter(|_| !peer_ids.is_empty()) {
+                return Err(NodeError::ForeignRecovery { epoch });
+            }
+            if is_resumed() {
+                return Ok(());
+            }
+            let obstacle = format!(
+                "Node {} does not start until the bucket or a running node confirms the `cluster recover` of its directory. \
+                 Restore the store. If that is impossible, and no other copy of the cluster has run, run `tailwater cluster resume`.",
+                self.node.config.node_id
             );
+            tracing::warn!("{obstacle}");
+            *self.node.start_obstacle.lock() = Some(obstacle);
+            if record.is_ok() {
+                sleep(QUERY_TIMEOUT).await;
+                request.set(retry_request(load_record));
+            }
         }
     }
 }

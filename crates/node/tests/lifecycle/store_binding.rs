@@ -596,6 +596,6 @@ fn name_other_store_as_obstacle_of_new_node() {
         connect_store(&mut launcher, 4, InMemory::new());
         let process = launcher.start_node(4, &Machine::default()).unwrap();
         sleep(Duration::from_secs(10)).await;
-        assert!(process.node.find_join_obstacle().is_some_and(|cause| cause.contains("object_store.url")));
+        assert!(process.node.find_start_obstacle().is_some_and(|cause| cause.contains("object_store.url")));
     });
 }

@@ -1,0 +1,68 @@
+//! A directory has a recovery that the cluster's bucket lacks, as after a test of a backup.
+
+use std::time::Duration;
+
+use tailwater_node::NodeError;
+use tokio::time::{sleep, timeout};
+
+use super::{STREAM_COUNT, recover_groups, wait_until_replicated};
+use crate::cluster::{Launcher, Machine, run_test};
+use crate::ownership::rollback::replace_bucket;
+use crate::{check_streams, create_streams};
+
+/// Recovers a copy of a stopped cluster with a copy of its bucket. Returns the machines of the original and of the copy.
+async fn run_drill(launcher: &mut Launcher) -> ([Machine; 3], [Machine; 3]) {
+    let (machines, processes) = launcher.create_cluster().await;
+    sleep(Duration::from_secs(6)).await;
+    drop(processes);
+    let bucket = launcher.object_store.fork();
+    let copies = [machines[0].copy_files(), Machine::default(), Machine::default()];
+    let survivor = launcher.start_node(1, &copies[0]).unwrap();
+    sleep(Duration::from_secs(5)).await;
+    recover_groups(&survivor).await;
+    let others = [2, 3].map(|id| launcher.start_node(id, &copies[id as usize - 1]).unwrap());
+    wait_until_replicated(&[&survivor, &others[0], &others[1]]).await;
+    drop((survivor, others));
+    replace_bucket(launcher, &bucket).await;
+    (machines, copies)
+}
+
+#[test]
+fn refuse_directory_of_drill_beside_original_majority() {
+    for starts_first in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, copies) = run_drill(&mut launcher).await;
+            let mut processes = launcher.start_nodes(&machines);
+            create_streams(&processes[0], 0..STREAM_COUNT).await;
+            // The original's heartbeats overtake those of the drill.
+            sleep(Duration::from_secs(45)).await;
+            processes.remove(1);
+            processes.truncate(if starts_first { 0 } else { 2 });
+            let mut copy = launcher.start_node(2, &copies[1]).unwrap();
+            sleep(Duration::from_secs(10)).await;
+            if starts_first {
+                processes
+                    .extend([1, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap()));
+            }
+            sleep(Duration::from_secs(15)).await;
+            check_streams(&processes[0], STREAM_COUNT).await;
+            let result = timeout(Duration::from_secs(1), &mut copy.task).await;
+            assert!(matches!(result, Ok(Ok(Err(NodeError::ForeignRecovery { epoch: 1 })))), "{result:?}");
+        });
+    }
+}
+
+#[test]
+fn start_recovered_nodes_on_earlier_bucket_after_resume() {
+    run_test(async |mut launcher| {
+        let (_, copies) = run_drill(&mut launcher).await;
+        let processes = launcher.start_nodes(&copies);
+        sleep(Duration::from_secs(10)).await;
+        let remedies = processes[0].node.get_cluster_status().await.remedies.concat();
+        assert!(remedies.contains("cluster resume"), "{remedies}");
+        assert!(processes[0].node.resume_serving().await);
+        for process in &processes {
+            timeout(Duration::from_secs(60), process.wait_for_router()).await.unwrap();
+        }
+    });
+}
