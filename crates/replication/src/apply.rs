@@ -55,6 +55,10 @@ impl ApplyProgress {
         (self.is_receiving_entries, self.leader_commit_index) = (has_entries, leader_commit_index);
     }
 
+    pub(crate) fn get_leader_commit_index(&self) -> LogIndex {
+        self.leader_commit_index
+    }
+
     /// Notes that the state machine is being replaced by one at `applied_index`.
     pub(crate) fn note_replacement(&mut self, applied_index: LogIndex) {
         (self.applied_index, self.verified_entry_count) = (applied_index, 0);

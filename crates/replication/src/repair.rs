@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use smallvec::SmallVec;
-use tailwater_raft::{SavedReplica, get_members, has_quorum};
+use tailwater_raft::{SavedReplica, get_members, has_quorum, is_voter};
 use tailwater_types::{
     GroupId, LogIndex, Message, NodeId, NodeList, RaftBody, RaftMessage, Term, Unavailability,
 };
@@ -280,7 +280,23 @@ impl Group {
     /// Otherwise it uses its disk's reserve, for the entries that drain the group or that verify another voter.
     pub(crate) fn has_quorum_of_others(&self, context: &Context) -> bool {
         let has_capacity = |node| context.health.can_acknowledge(node, self.id);
-        has_quorum(self.replica.get_log().get_membership(), has_capacity)
+        has_quorum(&self.estimate_membership(context.config.node_id), has_capacity)
+    }
+
+    /// Returns whether this replica is a voter on which a full voter must not count, because it is not verified or
+    /// lacks committed entries.
+    pub(crate) fn is_ineffective_voter(&self, context: &Context) -> bool {
+        let membership = self.estimate_membership(context.config.node_id);
+        // Elsewhere a lag is ordinary, and would stop the appends of the groups that share the heartbeat's bit.
+        let lags_beside_full_voter = || {
+            let needs_snapshot = self.snapshot_fetch.is_running() && !self.is_corrupt(context.now);
+            (needs_snapshot || self.apply.get_leader_commit_index() > self.replica.get_log().get_last().index)
+                && !self.replica.is_leader()
+                && membership.voters.iter().any(|&node| context.health.is_full(node))
+        };
+        is_voter(&membership, context.config.node_id)
+            && !self.is_removed()
+            && (!self.replica.is_verified() || lags_beside_full_voter())
     }
 
     /// Fetches a snapshot in place of dropped entries, which would have let the follower trim its fragments.

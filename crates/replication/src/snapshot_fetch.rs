@@ -68,8 +68,9 @@ impl Group {
         let divergence_index = self.state_check.get_divergence_index();
         self.snapshot_fetch = SnapshotFetch { source: Some(source), divergence_index };
         let accepts_delta = !self.is_corrupt(context.now);
-        let may_use_reserve = is_voter(self.replica.get_log().get_membership(), context.config.node_id)
-            && !self.has_quorum_of_others(context);
+        let may_use_reserve =
+            is_voter(&self.estimate_membership(context.config.node_id), context.config.node_id)
+                && !self.has_quorum_of_others(context);
         context.output.start_job(Job::FetchSnapshot {
             group: self.id,
             source,

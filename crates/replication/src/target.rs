@@ -1,8 +1,12 @@
 //! A shard's part in placement: the voters that each group should have, its load, and the metadata group.
 
+use std::borrow::Cow;
+
+use tailwater_raft::is_voter;
 use tailwater_streams::ClusterMetadata;
 use tailwater_types::{
-    GroupId, LogIndex, LogPosition, NodeId, NodeList, RaftBody, RaftMessage, Request, Term, VotePhase,
+    GroupId, LogIndex, LogPosition, Membership, NodeId, NodeList, RaftBody, RaftMessage, Request, Term,
+    VotePhase,
 };
 
 use crate::Shard;
@@ -16,9 +20,9 @@ const BYTES_PER_LOAD_UNIT: usize = 4 << 10;
 pub(crate) struct Target {
     /// The desired voters, preferred leader first. Empty if unknown.
     voters: NodeList,
-    /// Whether the leader changes the membership to `voters`. It is false outside a move, so that a
-    /// leader with an outdated cluster map does not undo a later move.
-    is_moving: bool,
+    /// While the leader changes the membership to `voters`, the nodes that held replicas at the start. It is absent
+    /// outside a move, so that a leader with an outdated cluster map does not undo a later move.
+    previous_nodes: Option<Box<NodeList>>,
     /// The cost of all requests so far, in units of one small request.
     load_count: u64,
 }
@@ -60,10 +64,21 @@ impl Group {
         if voters.is_empty() { self.target.voters.clone() } else { voters.clone() }
     }
 
+    /// Returns the replica's membership. After the loss of its disk it has none, or one from before it was added, and
+    /// so assumes that the voters are the target's, or those before its move. A learner is not among them.
+    pub(crate) fn estimate_membership(&self, own_node: NodeId) -> Cow<'_, Membership> {
+        let membership = self.replica.get_log().get_membership();
+        let nodes = self.target.previous_nodes.as_deref().unwrap_or(&self.target.voters);
+        if self.replica.is_verified() || is_voter(membership, own_node) || !nodes.contains(&own_node) {
+            return Cow::Borrowed(membership);
+        }
+        Cow::Owned(Membership { voters: nodes.clone(), ..Membership::default() })
+    }
+
     /// Takes the next step of a move. A joint membership is always completed.
     pub(crate) fn advance_membership(&mut self) {
         let membership = self.replica.get_log().get_membership();
-        if self.target.is_moving {
+        if self.target.previous_nodes.is_some() {
             let recent_index =
                 self.leader.commit_history.get_or_insert_default().add_index(self.replica.get_commit_index());
             return self.replica.advance_membership(&self.target.voters, recent_index);
@@ -89,20 +104,21 @@ impl Group {
 }
 
 impl Shard {
-    /// Starts moving `group` to `voters`, preferred leader first. Its leader takes all steps.
-    pub fn set_target(&mut self, group: GroupId, voters: &[NodeId]) {
-        self.store_target(group, Target { voters: voters.into(), is_moving: true, load_count: 0 });
+    /// Starts moving `group` from `previous_nodes` to `voters`, preferred leader first. Its leader takes all steps.
+    pub fn set_target(&mut self, group: GroupId, voters: &[NodeId], previous_nodes: &[NodeId]) {
+        let previous_nodes = Some(Box::new(previous_nodes.into()));
+        self.store_target(group, Target { voters: voters.into(), previous_nodes, load_count: 0 });
     }
 
     /// Like [`Self::set_target`], but only leadership moves: the membership stays as it is.
     pub fn set_preferred_leader(&mut self, group: GroupId, voters: &[NodeId]) {
-        self.store_target(group, Target { voters: voters.into(), is_moving: false, load_count: 0 });
+        self.store_target(group, Target { voters: voters.into(), previous_nodes: None, load_count: 0 });
     }
 
     fn store_target(&mut self, id: GroupId, target: Target) {
         match self.groups.mark_ready(id) {
             Some(group) => {
-                if target.is_moving {
+                if target.previous_nodes.is_some() {
                     group.schedule_leader_tasks_now(self.context.now);
                 }
                 group.target = Target { load_count: group.target.load_count, ..target };

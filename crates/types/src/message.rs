@@ -182,8 +182,8 @@ pub struct Heartbeat {
     pub is_disk_stalled: bool,
     /// Whether the hot-storage budget is exhausted.
     pub is_full: bool,
-    /// For each voter of the sender that is not verified, the bit at its group's ID modulo 61. Reported only while one
-    /// of its peers is full.
+    /// For each voter of the sender that is not verified, or lacks committed entries beside a full voter, the bit at its
+    /// group's ID modulo 61. Reported only while one of its peers is full.
     pub unverified_group_mask: u64,
     /// The sender's fitness.
     pub fitness: Fitness,

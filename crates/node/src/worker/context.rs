@@ -44,7 +44,7 @@ impl ShardContext {
             placement.is_moving() && !placement.precedes_survivor(self.node_id, map.replica_count);
         self.router.set_replicas(group, &placement.list_nodes());
         match (group.get_worker(self.shard_count) == self.worker, is_moving) {
-            (true, true) => self.shard.set_target(group, &placement.voters),
+            (true, true) => self.shard.set_target(group, &placement.voters, &placement.previous_nodes),
             (true, false) => self.shard.set_preferred_leader(group, &placement.voters),
             (false, _) => {}
         }

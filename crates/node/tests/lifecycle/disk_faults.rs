@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
+use crate::forced_recovery::get_stream_info;
 use crate::ownership::disconnect_store;
 use crate::restore::copy_objects;
 use crate::{build_name, check_streams, create_streams};
@@ -241,22 +242,31 @@ fn refuse_appends_on_full_disks_drain_and_resume() {
     });
 }
 
-/// Leaves node 3 with its reserve divided by `reserve_divisor`, lets it miss more of stream 0 than the log keeps,
-/// and reboots node 2.
-async fn reboot_beside_full_follower(launcher: &mut Launcher, reserve_divisor: u64) -> Vec<Process> {
-    // The appends fill no segment: a snapshot after an upload frees space, and so may always use the reserve.
+async fn create_cluster_with_short_log(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
     let budgets = launcher.start_node(1, &Machine::default()).unwrap().node.get_config().get_budgets();
     launcher.tuning.budgets = Some(Budgets { log_bytes: 1 << 20, ..budgets });
-    let (machines, mut processes) = create_cluster_with_fragments(launcher).await;
-    let reserved_bytes = processes[2].node.get_config().get_budgets().reserved_disk_bytes;
-    machines[2].disk.set_capacity(machines[2].disk.get_used_bytes() + reserved_bytes / reserve_divisor);
-    sleep(Duration::from_secs(5)).await;
-    let router = processes[0].wait_for_router().await;
+    create_cluster_with_fragments(launcher).await
+}
+
+/// Appends more to stream 0 than the short log keeps.
+async fn overflow_log(process: &Process) {
+    // The appends fill no segment: a snapshot after an upload frees space, and so may always use the reserve.
+    let router = process.wait_for_router().await;
     for _ in 0..48 {
         router.submit_write(build_name(0), build_append(vec![0; 64 << 10])).await.unwrap();
         sleep(Duration::from_millis(200)).await;
     }
     sleep(Duration::from_secs(11)).await;
+}
+
+/// Leaves node 3 with its reserve divided by `reserve_divisor`, lets it miss more of stream 0 than the log keeps,
+/// and reboots node 2.
+async fn reboot_beside_full_follower(launcher: &mut Launcher, reserve_divisor: u64) -> Vec<Process> {
+    let (machines, mut processes) = create_cluster_with_short_log(launcher).await;
+    let reserved_bytes = processes[2].node.get_config().get_budgets().reserved_disk_bytes;
+    machines[2].disk.set_capacity(machines[2].disk.get_used_bytes() + reserved_bytes / reserve_divisor);
+    sleep(Duration::from_secs(5)).await;
+    overflow_log(&processes[0]).await;
     processes.remove(1);
     machines[1].marker.clear_position();
     processes.insert(1, launcher.start_node(2, &machines[1]).unwrap());
@@ -292,6 +302,55 @@ fn accept_appends_in_other_groups_while_full_follower_blocks_one() {
             }
         }
         assert!(router.submit_write(build_name(0), build_append("x")).await.is_err());
+    });
+}
+
+/// Node 3 misses more of stream 0 than the log keeps, and node 2 is then full. Returns the nodes 1 and 2.
+async fn fill_follower_beside_stopped_voter(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
+    let (machines, mut processes) = create_cluster_with_short_log(launcher).await;
+    processes.pop();
+    overflow_log(&processes[0]).await;
+    fill_disk(&machines[1], &processes[1]);
+    sleep(Duration::from_secs(2)).await;
+    (machines, processes)
+}
+
+#[test]
+fn serve_reads_with_full_follower_beside_voter_that_waits_for_snapshot() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = fill_follower_beside_stopped_voter(&mut launcher).await;
+        launcher.add_faults(|faults| faults.drops_snapshots = true);
+        let _third = launcher.start_node(3, &machines[2]).unwrap();
+        sleep(Duration::from_secs(5)).await;
+        processes.remove(0);
+        let first = launcher.start_node(1, &machines[0]).unwrap();
+        sleep(Duration::from_secs(10)).await;
+        assert!(get_stream_info(&first, 0).await.tail_offset.0 > 1 << 20);
+    });
+}
+
+#[test]
+fn use_reserve_for_snapshot_of_empty_voter_beside_full_follower() {
+    run_test(async |mut launcher| {
+        let (_machines, _processes) = fill_follower_beside_stopped_voter(&mut launcher).await;
+        let machine = Machine::default();
+        let third = launcher.start_node(3, &machine).unwrap();
+        fill_disk(&machine, &third);
+        sleep(Duration::from_secs(30)).await;
+        let view = third.node.open_view(build_name(0).get_group(8)).unwrap();
+        assert!(view.get_header().is_some(), "node 3 refuses the snapshot that a quorum needs");
+    });
+}
+
+/// Expected to fail. See `journal/bugs/full-follower-refuses-needed-snapshot.md`.
+#[test]
+#[should_panic(expected = "the group is unavailable")]
+fn serve_group_beside_full_follower_whose_backlog_does_not_fit() {
+    run_test(async |mut launcher| {
+        let processes = reboot_beside_full_follower(&mut launcher, 32).await;
+        let result =
+            processes[0].wait_for_router().await.submit_write(build_name(0), Operation::Delete).await;
+        assert!(result.is_ok(), "the group is unavailable: {result:?}");
     });
 }
 

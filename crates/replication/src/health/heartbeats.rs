@@ -213,12 +213,8 @@ impl Shard {
             .retain_reports(|node| node == context.config.node_id || context.health.is_known(node));
         let mut unverified_group_mask = 0;
         if context.health.is_any_full() {
-            for group in
-                self.groups.iter().filter(|group| !group.replica.is_verified() && !group.is_removed())
-            {
-                if is_voter(group.replica.get_log().get_membership(), context.config.node_id) {
-                    unverified_group_mask |= get_group_bit(group.id);
-                }
+            for group in self.groups.iter().filter(|group| group.is_ineffective_voter(context)) {
+                unverified_group_mask |= get_group_bit(group.id);
             }
         }
         let heartbeat = Heartbeat { unverified_group_mask, ..context.build_heartbeat(wall_time) };

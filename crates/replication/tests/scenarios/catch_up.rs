@@ -89,7 +89,7 @@ fn continue_by_log_as_soon_as_snapshot_is_installed() {
 /// Returns whether node 3 is promoted within 10 s of 2,000 appends a second, if its Raft messages take `delay`.
 fn is_learner_promoted(delay: Duration) -> bool {
     let mut cluster = TestCluster::create_with(&[1, 2], |_| {});
-    cluster[1].shard.set_target(GROUP, &NODES.map(NodeId));
+    cluster[1].shard.set_target(GROUP, &NODES.map(NodeId), &[]);
     for sequence in 0..20_000 {
         let due_time = cluster.now.saturating_sub(delay);
         cluster.delay_packets(move |packet| {

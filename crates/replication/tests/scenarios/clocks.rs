@@ -11,7 +11,7 @@ use crate::cluster::{GROUP, TestCluster, build_append};
 fn elect_sole_voter_that_restarts_during_move() {
     let mut cluster = TestCluster::create_with(&[1], |_| {});
     cluster.isolate_node(2);
-    cluster[1].shard.set_target(GROUP, &[NodeId(2)]);
+    cluster[1].shard.set_target(GROUP, &[NodeId(2)], &[]);
     cluster.wait_until(|cluster| !cluster[1].get_status().membership.learners.is_empty());
     cluster.restart_node(1);
     cluster.wait_for_leader(&[1]);
@@ -23,7 +23,7 @@ fn elect_sole_voter_that_restarts_during_move() {
 fn learn_time_from_nodes_that_share_no_group() {
     let mut cluster = TestCluster::create();
     cluster.isolate_node(3);
-    cluster[1].shard.set_target(GROUP, &[NodeId(1), NodeId(2)]);
+    cluster[1].shard.set_target(GROUP, &[NodeId(1), NodeId(2)], &[]);
     cluster.advance_time(Duration::from_secs(5));
     assert_eq!(cluster[2].get_status().membership.voters.len(), 2);
     cluster.restart_node(3);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tailwater_replication::{Job, NodeCondition, TICK_INTERVAL};
 use tailwater_types::*;
 
-use crate::cluster::{NODES, TestCluster, build_append, build_name, build_read, build_write};
+use crate::cluster::{GROUP, NODES, TestCluster, build_append, build_name, build_read, build_write};
 
 /// Bug 4.
 #[test]
@@ -247,6 +247,30 @@ fn verify_rebooted_follower_beside_one_with_a_full_disk() {
     cluster.advance_time(Duration::from_secs(1));
     assert!(cluster[3].get_status().commit_index < cluster[1].get_status().commit_index);
     assert_eq!(cluster[1].get_status().healthy_followers[..], [NodeId(2)]);
+}
+
+#[test]
+fn report_empty_voter_but_no_empty_learner_to_full_follower() {
+    let (all_nodes, first_nodes) = (NODES.map(NodeId), [NodeId(1), NodeId(2)]);
+    let mut cluster = TestCluster::create_with(&[1, 2], |_| {});
+    cluster.drop_packets(|packet| {
+        let Message::Raft { message, .. } = &packet.message else { return false };
+        packet.destination == 3
+            && matches!(&message.body, RaftBody::Append { entries, .. } if !entries.is_empty())
+    });
+    cluster[1].shard.set_target(GROUP, &all_nodes, &first_nodes);
+    cluster.advance_time(Duration::from_secs(1));
+    cluster[2].shard.set_condition(NodeCondition { is_full: true, is_disk_full: true, ..Default::default() });
+    for (previous_nodes, is_voter) in [(&first_nodes[..], false), (&all_nodes, true), (&[], true)] {
+        if previous_nodes.is_empty() {
+            cluster[3].shard.set_preferred_leader(GROUP, &all_nodes);
+        } else {
+            cluster[3].shard.set_target(GROUP, &all_nodes, previous_nodes);
+        }
+        cluster.advance_time(Duration::from_secs(1));
+        let mask = cluster[3].last_heartbeat.unwrap().unverified_group_mask;
+        assert_eq!(mask != 0, is_voter, "previous_nodes is {previous_nodes:?}");
+    }
 }
 
 #[test]
