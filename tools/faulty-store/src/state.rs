@@ -70,6 +70,8 @@ pub struct StoreState {
     pub refuses_put_mode: bool,
     /// A PUT whose path contains this text has no effect. It succeeds, or reports a conflict if it is conditional.
     pub dropped_put_path: Option<&'static str>,
+    /// The DELETE of this path is forbidden, like that of a locked object.
+    pub locked_path: Option<&'static str>,
     /// Each listing has its first key at its end, like a store that lists in any order.
     pub is_listing_rotated: bool,
     /// The number of GETs.

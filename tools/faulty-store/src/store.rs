@@ -74,6 +74,9 @@ impl FaultyStore {
 
     async fn delete_object(self, path: Path) -> Result<Path> {
         let delete = |store: Self| async move {
+            if store.state.lock().locked_path == Some(path.as_ref()) {
+                return Err(store.convert_fault(Fault::Forbidden));
+            }
             store.objects.delete(&path).await?;
             store.observer.inspect(|observer| observer.record_deletion(&path));
             Ok(path)

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
-use crate::restore::{copy_objects, enable_frequent_erasure};
+use crate::restore::{UPLOAD_DELAY, copy_objects, enable_frequent_erasure};
 use crate::store_binding::connect_faulty_store;
 use crate::{build_name, check_streams, create_streams};
 
@@ -247,5 +247,54 @@ fn keep_space_for_uploads_to_disk_that_holds_the_bucket() {
                 "{untiered_bytes} bytes do not fit in {available_bytes}"
             );
         }
+    });
+}
+
+/// Expected to fail. See `journal/bugs/full-disk-stops-archive.md`.
+#[test]
+#[should_panic(expected = "idle streams stay on the full disk")]
+fn archive_idle_streams_while_full_disk_stops_the_service_clock() {
+    run_test(async |mut launcher| {
+        launcher.lifecycle.archive_delay = Duration::from_secs(20);
+        launcher.seed_count = 1;
+        let machine = Machine::default();
+        let process = launcher.start_node(1, &machine).unwrap();
+        process.node.initialize_cluster(1, Some(1)).await.unwrap();
+        create_streams(&process, 0..10).await;
+        sleep(Duration::from_secs(2)).await;
+        let reserved_bytes = process.node.get_config().get_budgets().reserved_disk_bytes;
+        machine.disk.set_capacity(machine.disk.get_used_bytes() + reserved_bytes / 2);
+        let count_archived_streams = || {
+            let view = process.node.open_view(GroupId(0)).unwrap();
+            view.get_header().unwrap().archive.as_ref().map_or(0, |archive| archive.archived_count)
+        };
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(count_archived_streams(), 0);
+        sleep(Duration::from_secs(45)).await;
+        assert!(is_write_refused(&process, 0, build_append("x")).await);
+        assert_eq!(count_archived_streams(), 10, "idle streams stay on the full disk");
+    });
+}
+
+#[test]
+fn delay_restore_until_its_object_fits_on_disk_that_holds_the_bucket() {
+    run_test(async |mut launcher| {
+        let source = start_node_with_local_bucket(&mut launcher, &Machine::default()).await;
+        create_streams(&source, 0..2).await;
+        assert!(!is_write_refused(&source, 1, build_append(generate_bytes(0, 1 << 20))).await);
+        sleep(2 * UPLOAD_DELAY).await;
+        drop(source);
+        let objects = copy_objects(&launcher, 0).await;
+
+        let machine = Machine::default();
+        let process = launcher.start_node(1, &machine).unwrap();
+        machine.disk.set_capacity(machine.disk.get_used_bytes() + (32 << 20));
+        process.node.restore_cluster(Default::default(), Some(1)).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert!(copy_objects(&launcher, 0).await == objects, "the restore has used the last free space");
+
+        machine.disk.set_capacity(u64::MAX);
+        wait_until(async || process.node.get_cluster_status().await.groups_available == 1).await;
+        check_streams(&process, 1).await;
     });
 }

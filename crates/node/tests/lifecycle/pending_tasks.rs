@@ -8,7 +8,10 @@ use tailwater_types::*;
 use tokio::time::sleep;
 
 use crate::cluster::run_test;
+use crate::failover::build_append;
 use crate::forced_recovery::{get_stream_info, recover_groups};
+use crate::restore::recoveries::create_cluster_with_one_group;
+use crate::store_binding::connect_faulty_store;
 use crate::{build_name, create_streams};
 
 async fn create_with_timeout(router: &RouterHandle, name: StreamName, timeout_seconds: u32) {
@@ -107,4 +110,40 @@ fn free_source_whose_fork_a_recovery_has_lost() {
         sleep(Duration::from_secs(30)).await;
         assert!(router.inspect_stream(&build_name(0)).await.is_err(), "a lost fork holds its source");
     });
+}
+
+/// Expected to fail. See the section "Open" of `journal/cold-waits.md`.
+#[test]
+#[should_panic(expected = "a removed fork holds its hot source")]
+fn release_pins_behind_release_whose_archived_source_is_unreachable() {
+    const FORK_INDEXES: std::ops::Range<usize> = 3..3 + MAX_PENDING_TASK_COUNT;
+    for is_blocked in [false, true] {
+        run_test(async |mut launcher| {
+            launcher.lifecycle.archive_delay = Duration::from_secs(8);
+            launcher.lifecycle.archive_cache_bytes = Some(0);
+            let store = connect_faulty_store(&mut launcher);
+            let (_machines, processes) = create_cluster_with_one_group(&mut launcher).await;
+            create_streams(&processes[0], 0..1).await;
+            let router = processes[0].wait_for_router().await;
+            create_fork(&router, build_name(1), build_name(0)).await;
+            let get_archive = || processes[0].node.open_view(GroupId(0))?.get_header()?.archive.clone();
+            // The appends keep the fork out of the archive.
+            while get_archive().is_none_or(|archive| archive.archived_count == 0) {
+                router.submit_write(build_name(1), build_append("x")).await.unwrap();
+                sleep(Duration::from_secs(1)).await;
+            }
+            store.state.lock().is_down = true;
+            create_streams(&processes[0], 2..3).await;
+            for name in FORK_INDEXES.map(build_name) {
+                create_fork(&router, name, build_name(2)).await;
+            }
+            for index in is_blocked.then_some(1).into_iter().chain(FORK_INDEXES).chain([2]) {
+                router.submit_write(build_name(index), Operation::Delete).await.unwrap();
+            }
+            sleep(Duration::from_secs(60)).await;
+            let is_free = router.inspect_stream(&build_name(2)).await == Err(StreamError::NotFound.into());
+            assert!(is_free || is_blocked, "the pins stay without a blocked release");
+            assert!(is_free, "a removed fork holds its hot source");
+        });
+    }
 }

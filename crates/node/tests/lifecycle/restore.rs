@@ -1,6 +1,6 @@
 //! `cluster restore` from a bucket that has late, missing or unreferenced objects.
 
-mod recoveries;
+pub mod recoveries;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
-use object_store::ObjectStoreExt;
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_segment::Footer;
 use tailwater_streams::list_objects;
-use tailwater_tiering::{LifecycleConfig, TieringConfig, WriteAccess, format_object_path};
-use tailwater_types::{ClusterId, OffsetToken, Operation, SegmentId, StreamId, StreamOffset};
+use tailwater_tiering::{DiskMargins, LifecycleConfig, TieringConfig, WriteAccess, format_object_path};
+use tailwater_types::{
+    ClusterId, ObjectDescriptor, OffsetToken, Operation, SegmentId, StreamId, StreamOffset,
+};
 
 use crate::node::{GROUP, TestNode, build_append, build_config, build_create};
 
@@ -218,4 +222,60 @@ async fn drain_delete_queue_that_exceeds_the_timeout_of_a_request() {
         "{} objects are queued",
         count_queued(&node)
     );
+}
+
+fn list_manifest(node: &TestNode) -> Vec<(ObjectDescriptor, Path)> {
+    let objects = list_objects(&node.shard.open_view(), SegmentId(0), usize::MAX).unwrap();
+    objects.into_iter().map(|object| (object, format_object_path(ClusterId(1), GROUP, object.key))).collect()
+}
+
+/// Expected to fail. See `journal/bugs/delete-queue-exceeds-its-timeout.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a later deletion is not erased; is_locked: true")]
+async fn erase_later_deletion_behind_object_that_the_store_never_deletes() {
+    for is_locked in [false, true] {
+        let mut node = start_node(Duration::from_secs(1), 1 << 20);
+        // No compression shortens it.
+        let content: Vec<u8> = (0..100).collect();
+        for (name, data) in [("first", vec![1; 100]), ("second", content.clone())] {
+            node.shard.apply_named_operation(name, build_create(data.into()));
+            node.drain_to_store().await;
+            if is_locked && name == "first" {
+                node.store.state.lock().locked_path =
+                    Some(list_manifest(&node).remove(0).1.to_string().leak());
+            }
+            node.shard.apply_named_operation(name, Operation::Delete);
+            node.run_with_checkpoints(120).await;
+        }
+        let mut listing = node.store.objects.list(None).map_ok(|object| object.location);
+        while let Some(path) = listing.try_next().await.unwrap() {
+            let bytes = node.store.objects.get(&path).await.unwrap().bytes().await.unwrap();
+            let has_content = bytes.windows(100).any(|window| window == content);
+            assert!(!has_content, "a later deletion is not erased; is_locked: {is_locked}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delay_replacement_of_missing_object_until_it_fits_on_disk_that_holds_the_bucket() {
+    let config = build_compaction_config(Duration::from_secs(1), 1 << 20);
+    let mut node = TestNode::start_with_retention(1, config, true, Duration::from_hours(1));
+    for _ in 0..20 {
+        node.append_bytes(100);
+        node.drain_to_store().await;
+    }
+    node.run_with_checkpoints(30).await;
+    let (object, path) = list_manifest(&node).remove(0);
+    assert!(object.first_segment < object.last_segment, "no objects were merged");
+    let margins = DiskMargins { segment_bytes: 1 << 20, ..Default::default() };
+    node.context.set_available_disk_bytes(1 << 20, margins);
+    node.store.objects.delete(&path).await.unwrap();
+    node.context.report_missing_object(GROUP, object);
+    node.run_with_checkpoints(120).await;
+    assert_eq!(list_manifest(&node)[0].0, object, "the replacement has used the last free space");
+
+    node.context.set_available_disk_bytes(1 << 30, margins);
+    node.run_with_checkpoints(120).await;
+    assert_ne!(list_manifest(&node)[0].0, object);
+    node.verify_streams().await;
 }

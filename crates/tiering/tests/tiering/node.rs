@@ -256,7 +256,16 @@ impl TestNode {
 
     /// See [`Shard::has_conditions`].
     pub fn start_with_conditions(group_count: u32, config: TieringConfig, has_conditions: bool) -> Self {
-        let store_config = StoreConfig { hot_retention: Duration::ZERO, ..StoreConfig::default() };
+        Self::start_with_retention(group_count, config, has_conditions, Duration::ZERO)
+    }
+
+    pub fn start_with_retention(
+        group_count: u32,
+        config: TieringConfig,
+        has_conditions: bool,
+        hot_retention: Duration,
+    ) -> Self {
+        let store_config = StoreConfig { hot_retention, ..StoreConfig::default() };
         let (disk, rows) = (Arc::new(MemoryDisk::default()), Arc::new(MemoryRowStore::default()));
         let (replicas, _) = ReplicaStore::open(disk, rows, store_config).unwrap();
         let store = Arc::new(FaultyStore::default());

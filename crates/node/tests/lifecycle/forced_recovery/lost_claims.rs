@@ -15,7 +15,9 @@ use crate::build_name;
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::identity::snapshot_to_new_machine;
 use crate::ownership::undetected::{append_text, find_leader_index};
-use crate::ownership::{create_tiered_cluster, start_copy_during_pause, wait_for_ownership};
+use crate::ownership::{
+    create_tiered_cluster, snapshot_machines, start_copy_during_pause, wait_for_ownership,
+};
 use crate::store_binding::connect_faulty_store;
 
 struct Voter {
@@ -300,4 +302,35 @@ fn keep_acknowledged_append_in_recovery_just_after_drill_is_discarded() {
 #[test]
 fn keep_acknowledged_append_after_drill_beside_dead_voter() {
     assert_append_is_kept_after_drill(DrillCase { is_leader_dead: true, ..DrillCase::default() });
+}
+
+/// Expected to fail. See `journal/bugs/recovery-without-coordinator-cuts-after-drill.md`.
+#[test]
+#[should_panic(expected = "an acknowledged append is cut; has_drill: true")]
+fn keep_acknowledged_append_after_drill_that_has_replaced_heartbeat_of_stopped_original() {
+    for has_drill in [false, true] {
+        run_test(async |mut launcher| {
+            launcher.lifecycle.takeover_delay = Some(Duration::from_secs(10));
+            let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
+            let snapshots = snapshot_machines(&machines);
+            let leader_index = find_leader_index(&processes).await;
+            // Only the leader and one follower get the append.
+            processes.remove((leader_index + 1) % 3);
+            let end = append_text(&processes[find_leader_index(&processes).await], "last").await.unwrap();
+            drop(processes);
+            if has_drill {
+                let drill = launcher.start_nodes(&snapshots);
+                wait_for_ownership(&drill, Ownership::Owner).await;
+                sleep(Duration::from_secs(20)).await;
+            }
+
+            (1..).zip(&machines).for_each(|(boot_id, machine)| machine.reboot(boot_id));
+            let mut processes = launcher.start_nodes(&machines);
+            processes.remove(leader_index);
+            sleep(Duration::from_secs(10)).await;
+            try_recovery(&processes[0]).await.unwrap();
+            let tail_offset = get_stream_info(&processes[0], 0).await.tail_offset;
+            assert_eq!(tail_offset, end.offset, "an acknowledged append is cut; has_drill: {has_drill}");
+        });
+    }
 }

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use object_store::memory::InMemory;
 use tailwater_node::NodeError;
+use tailwater_types::{ClusterVersion, StreamError};
 use tokio::time::{sleep, timeout};
 
 use super::{STREAM_COUNT, recover_groups, wait_until_replicated};
 use crate::cluster::{Launcher, Machine, Process, run_test};
 use crate::ownership::rollback::replace_bucket;
 use crate::store_binding::connect_faulty_store;
-use crate::{check_streams, create_streams};
+use crate::{build_name, check_streams, create_streams};
 
 /// Recovers node 1 alone, from `backup` and `bucket`.
 async fn recover_backup(launcher: &mut Launcher, backup: &Machine, bucket: &InMemory) -> (Machine, Process) {
@@ -115,5 +116,25 @@ fn restart_recovered_nodes_during_store_outage() {
         sleep(Duration::from_secs(10)).await;
         assert!(first.node.resume_serving().await);
         check_streams(&first, STREAM_COUNT).await;
+    });
+}
+
+/// Expected to fail. See `journal/bugs/restored-bucket-reuses-epoch.md`.
+#[test]
+#[should_panic(expected = "an acknowledged stream is lost")]
+fn keep_streams_beside_nodes_of_discarded_recovery_at_cluster_version_8() {
+    run_test(async |mut launcher| {
+        launcher.tuning.supported_versions.newest = ClusterVersion::RELEASE_0_4_FINAL;
+        let store = connect_faulty_store(&mut launcher);
+        let (_, survivor, others, _) = recover_backup_twice(&mut launcher, 0).await;
+        // The bucket's heartbeat would stop the discarded nodes.
+        store.state.lock().is_down = true;
+        let _processes = start_other_nodes(&mut launcher, &others);
+        sleep(Duration::from_secs(30)).await;
+        let router = survivor.wait_for_router().await;
+        for name in (0..STREAM_COUNT).map(build_name) {
+            let result = router.inspect_stream(&name).await;
+            assert_ne!(result, Err(StreamError::NotFound.into()), "an acknowledged stream is lost");
+        }
     });
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tailwater_node::RecoveryError;
@@ -418,5 +418,30 @@ fn restore_earlier_streams_of_group_that_recovery_from_copy_has_emptied() {
         let processes = restore_cluster(&mut launcher).await;
         accept_reported_loss(&processes[0], "/recoveries/").await;
         check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+/// Two leaders of a recovered group can each publish the epoch's first list.
+#[test]
+fn delete_older_reference_list_of_recovered_group_without_deletions() {
+    run_test(async |mut launcher| {
+        super::enable_frequent_erasure(&mut launcher);
+        let (machines, processes) = create_cluster_with_one_group(&mut launcher).await;
+        create_streams(&processes[0], 0..1).await;
+        sleep(2 * UPLOAD_DELAY).await;
+        drop(processes);
+        let survivor = start_and_recover(&mut launcher, 3, &machines[2]).await;
+        upload_new_streams(&survivor).await;
+        sleep(2 * UPLOAD_DELAY).await;
+        let (store, cluster_id) =
+            (&launcher.object_store, survivor.node.get_descriptor().unwrap().cluster_id);
+        let prefix = Path::from(format!("{cluster_id}/references/0"));
+        let last_path =
+            store.list_with_delimiter(Some(&prefix)).await.unwrap().objects.pop().unwrap().location;
+        let older_path = prefix.join(format!("{:08x}-{:016x}-{:016x}", 1, 0, 0));
+        store.copy(&last_path, &older_path).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert!(store.head(&older_path).await.is_err(), "{older_path} stays");
+        assert!(store.head(&last_path).await.is_ok());
     });
 }
