@@ -65,5 +65,6 @@ A first version wrapped procedures in an `async fn` that pinned them, which stor
 ## Open
 
 - A group's queue of pin releases is completed in order. Behind a release whose archived source is unreachable, only the first page proceeds. A `DELETE` releases its own pin.
+  `release_pins_behind_release_whose_archived_source_is_unreachable` shows that, and is expected to fail.
 - A write does not carry its deadline to the lookup. If its client leaves before the report, it waits in the cold pool until the lookup fails.
 - Receipt searches still outlast their requests, because their result answers the next attempt.

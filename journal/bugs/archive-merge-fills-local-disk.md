@@ -28,4 +28,5 @@ objects and restored objects reserve space too. Uploads had the same mistake, so
 
 **Tests.** `delay_merge_of_archive_until_it_fits_on_disk_that_holds_the_bucket` in `crates/node/tests/lifecycle/full_disks.rs` and
 `keep_space_for_uploads_to_disk_that_holds_the_bucket` fail without it. In one run of the tester's script, the free space fell from 163 to 162 MiB, and the first deletion succeeded.
-No test covers the reservations of repairs and restores, or a merge that is abandoned.
+`delay_restore_until_its_object_fits_on_disk_that_holds_the_bucket` there, and `delay_replacement_of_missing_object_until_it_fits_on_disk_that_holds_the_bucket` in
+`crates/tiering/tests/tiering/erasure_rounds.rs`, fail without their reservation. No test covers a merge that is abandoned. The status does not name the space that a restore waits for.

@@ -14,3 +14,6 @@ With a WAL of about 100 MiB and 70 MiB free, a real node started with 10 MiB.
 **What remains.** The checkpoint of the replayed frames needs its own space. With about 50 MiB of them and 20 MiB or less free, the node started, and its checkpoint waited for space.
 
 **Test.** `link_wal_whose_copy_leaves_no_space_for_a_checkpoint` in `crates/server/src/quarantine/mod.rs`.
+
+**What remains.** Adding or removing a link changes a file's change time, which counts as a [restore](../restores-in-place.md). In one run of a tester (a model), a power loss within 10 s of
+the quarantine's deletion therefore left the directory's move unconfirmed. The other two nodes kept serving.

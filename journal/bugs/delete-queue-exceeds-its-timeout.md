@@ -21,4 +21,13 @@ Halving alone was tried first. The tester's script still failed: the smaller bat
 
 **Test.** `drain_delete_queue_that_exceeds_the_timeout_of_a_request` in `crates/tiering/tests/tiering/erasure_rounds.rs` fails without the fix. With it, the script's queue drained, and 399 DELETEs went to 379 keys, in one run.
 
-**What remains.** A key that the store never deletes, such as a locked object, stops the queue at that key.
+**What remains.** A key that the store never deletes, such as a locked object, stops the queue at that key. The erasure round waits for the queue, so the group erases no later
+deletion either. `erase_later_deletion_behind_object_that_the_store_never_deletes` shows that, and is expected to fail.
+
+| Option, only reasoned about | Why not |
+|---|---|
+| Delete the keys behind it without completing them | Frees their space, but the round still waits, and no later one starts |
+| Complete the entry, and leave the object to the sweep | The round's own sweep fails at the same key |
+| End the round anyway | It removes the markers and counts the bytes as erased, although the bucket has them |
+
+A fix needs rounds that keep the markers and the count of such an object, which changes the replicated state.

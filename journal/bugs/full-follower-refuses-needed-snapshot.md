@@ -24,3 +24,4 @@ A snapshot that does not fit is still staged and discarded repeatedly.
 **Later** (4c8a8ec7). A snapshot for a quorum was refused at three eighths of the reserve even if nothing needed that space, and at the whole reserve if the disk was not yet full.
 It now leaves [as much as the node has untiered bytes](../full-disks.md#dividing-the-reserve), and one that does not fit is repeated alone, after a delay.
 `verify_rebooted_node_beside_follower_with_an_eighth_of_its_reserve` fails without that. A snapshot that does not fit at all still blocks its group, and the groups that share its bit.
+`serve_group_beside_full_follower_whose_backlog_does_not_fit` shows that, and is expected to fail.

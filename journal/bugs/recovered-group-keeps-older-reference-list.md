@@ -8,4 +8,4 @@
 
 **Fix** (aacd31ef). It also deletes them in every recovered group.
 
-**Test.** Only that seed, which failed before the fix and passed after it. Seeds change with every commit, so no test reliably covers this.
+**Test.** `delete_older_reference_list_of_recovered_group_without_deletions` in `crates/node/tests/lifecycle/restore/recoveries.rs` fails without the fix.

@@ -22,3 +22,4 @@ and the metadata group needs only empty disks.
 So does one whose metadata group has lost a majority, or whose nodes run on copied files.
 
 **Test.** `keep_acknowledged_append_after_drill_beside_dead_voter` in `crates/node/tests/lifecycle/forced_recovery/lost_claims.rs` fails without the fix.
+`keep_acknowledged_append_after_drill_that_has_replaced_heartbeat_of_stopped_original` is expected to fail.

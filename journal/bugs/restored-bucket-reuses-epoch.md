@@ -26,3 +26,4 @@ A recovery starts above every epoch of which a reachable node has an ID.
 
 **Tests.** `refuse_nodes_of_discarded_recovery_until_they_have_empty_disks` and `start_no_node_of_discarded_recovery_without_bucket_and_running_peer` in
 `crates/node/tests/lifecycle/forced_recovery/repeated_epochs.rs` fail without the comparison. In the tester's script, nodes 2 and 3 now stop with that error.
+`keep_streams_beside_nodes_of_discarded_recovery_at_cluster_version_8` is expected to fail.
