@@ -14,7 +14,7 @@ and a lagging one is verified. Without a membership, node 3 also refused to use 
 | Report every replica without a membership | Not built. A learner would stop the appends of the groups that share its bit, and use the reserve |
 | The voter reports a lag, and an empty one takes its role from the cluster map | Chosen. During a move, only the nodes from before it count as voters |
 
-**Fix** (HASH). `Group::is_ineffective_voter` sets the heartbeat's bit. Its layout is unchanged.
+**Fix** (5c6770c7). `Group::is_ineffective_voter` sets the heartbeat's bit. Its layout is unchanged.
 
 **Cost.** While a voter lacks committed entries beside a full one, the appends of the worker's groups that share its bit and need it get 503 too.
 
