@@ -3,7 +3,6 @@
 
 A test is a script in this directory. It exits with 1 if its bug shows, with 0 if not, and with 2 if its setup
 fails. Several bugs depend on timing, so only a test that cannot run fails this program.
-The tests in slow/ take minutes each, and run only with --slow.
 """
 
 import argparse
@@ -33,19 +32,10 @@ def run_script(script: Path, program: Path) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path, help="the tailwater executable")
-    parser.add_argument("--concurrency", type=int, help="default: 8, or 1 with --slow")
-    parser.add_argument(
-        "--slow", nargs="*", metavar="NAME", help="run slow/NAME.py instead; without NAME, all of slow/"
-    )
+    parser.add_argument("--concurrency", type=int, default=8)
     arguments = parser.parse_args()
-    is_slow = arguments.slow is not None
-    directory = TEST_DIRECTORY / "slow" if is_slow else TEST_DIRECTORY
-    paths = {path.stem: path for path in sorted(directory.glob("*.py")) if path.name not in SUPPORT_FILES}
-    names = [Path(name).stem for name in arguments.slow or paths]
-    if unknown_names := [name for name in names if name not in paths]:
-        parser.error(f"--slow: {directory} has no test named {', '.join(unknown_names)}")
-    scripts = [paths[name] for name in names]
-    with ThreadPoolExecutor(arguments.concurrency or (1 if is_slow else 8)) as pool:
+    scripts = [path for path in sorted(TEST_DIRECTORY.glob("*.py")) if path.name not in SUPPORT_FILES]
+    with ThreadPoolExecutor(arguments.concurrency) as pool:
         results = list(pool.map(lambda script: run_script(script, arguments.program.resolve()), scripts))
     return 0 if all(results) else 1
 

@@ -19,11 +19,10 @@ import time
 import urllib.request
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "known-bugs" / "slow"))
-
-from support.cluster import IS_CONTROL, FaultCluster, run_test
+sys.path.extend(str(Path(__file__).resolve().parents[1] / name) for name in (".", "known-bugs"))
 
 from cluster_harness import Verdict
+from fault_cluster import IS_CONTROL, FaultCluster, run_test
 
 NODES = [1, 2, 3]
 ADDRESS = ("10.23.0.1", 4437)
