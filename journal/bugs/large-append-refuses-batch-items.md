@@ -1,4 +1,6 @@
-# One append of 8 MiB made its group refuse large batch items
+# One append of 8 MiB makes its group refuse large batch items
+
+**Status: open.** A fix was reverted.
 
 **Found by** an independent tester (a model), on real processes. It was a cost of [1495fba](burst-of-large-appends-exceeds-limits.md).
 
@@ -6,9 +8,9 @@
 
 **Cause.** One such uncommitted append makes the group defer writes above 64 KiB. The gateway repeats a deferred single append, but not a batch item.
 
-**Fix** (0b7838bd). A group could always hold its limit plus one largest append. It now also admits a write if its proposals are within the limit apart from their largest, and the total stays within that sum.
-Admitting every write up to the sum would have let moderate writes starve large ones. The tester's load was not repeated on real processes.
+**The reverted fix** (0b7838bd) also admitted a write if the group's proposals were within the limit apart from their largest. The maximum was unchanged, but a busy group stayed nearer to it. Another tester
+(a model) sent appends of 1 and 8 MiB to one group, with a budget of 256 MiB. A node exceeded that in 9 of 10 runs, with up to 312 MiB. After the revert, six runs peaked at 210-231 MiB. A retryable 503 is the smaller bug.
 
-**Cost.** A write beside a full group scans the group's proposals. Items are still refused once the other proposals fill the limit too.
+**Left to try.** Let the gateway repeat a deferred batch item, as it does a single append.
 
-**Tests.** `accept_moderate_write_behind_an_uncommitted_largest_append` and `bound_uncommitted_moderate_writes` in `crates/replication` fail without the fix.
+**Tests.** `accept_moderate_write_behind_an_uncommitted_largest_append` in `crates/replication` is expected to fail. `bound_uncommitted_moderate_writes` has the bound that the fix had raised.

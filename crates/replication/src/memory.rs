@@ -92,7 +92,7 @@ impl Context {
         self.condition.limit_budget(self.config.unsaved_budget_bytes) / 2 * 3
     }
 
-    /// A group's unapplied bulk writes exceed this by at most a largest append. A checkpoint saves them in one row, of
+    /// A group defers bulk writes while its unapplied proposals exceed this. A checkpoint saves them in one row, of
     /// which the row store makes several copies.
     pub(crate) fn get_bulk_proposal_limit_bytes(&self) -> usize {
         (self.get_log_budget_bytes() / BULK_PROPOSAL_BUDGET_DIVISOR).max(MIN_BULK_PROPOSAL_LIMIT_BYTES)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailwater_raft::has_quorum;
 use tailwater_streams::{Command, WriteResult};
-use tailwater_types::limits::{MAX_APPEND_BYTES, SMALL_BODY_BYTES};
+use tailwater_types::limits::SMALL_BODY_BYTES;
 use tailwater_types::{
     LogIndex, Operation, Outcome, Reply, StreamCommand, StreamError, Term, Unavailability,
 };
@@ -85,19 +85,9 @@ impl Group {
         (self.is_full(context)
             || (operation.get_byte_count() > SMALL_BODY_BYTES
                 && (context.memory.defers_bulk_writes()
-                    || self.exceeds_bulk_proposal_limit(operation.get_byte_count(), context)))
+                    || self.leader.proposals.get_byte_count() > context.get_bulk_proposal_limit_bytes()))
             || self.exceeds_reservation(operation.get_byte_count(), context))
         .then_some(Unavailability::GroupOverloaded)
-    }
-
-    /// A largest append is admitted up to the limit. So a smaller write may join one that exceeds the limit by itself, within
-    /// the same total.
-    fn exceeds_bulk_proposal_limit(&self, byte_count: usize, context: &Context) -> bool {
-        let (proposals, limit_bytes) = (&self.leader.proposals, context.get_bulk_proposal_limit_bytes());
-        let excess_bytes = proposals.get_byte_count().saturating_sub(limit_bytes);
-        excess_bytes > 0
-            && (excess_bytes + byte_count > MAX_APPEND_BYTES
-                || proposals.iter().all(|proposal| proposal.byte_count < excess_bytes))
     }
 
     /// Closes, deletes and maintenance commands pass the hot budget, so a full group can drain.
