@@ -1,5 +1,7 @@
 //! Reads the recovery record into the [`crate::recovery_fences::RecoveryFences`].
 
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tailwater_raft::get_epoch;
@@ -12,6 +14,8 @@ use crate::control::RecoveryIds;
 /// Startup waits this long for the object store, and then continues without it.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a node without the record checks whether a replica has entered an epoch.
+const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 impl ForcedRecovery {
@@ -28,15 +32,53 @@ impl ForcedRecovery {
         let own_epochs = statuses.map(|status| (status.group, get_epoch(status.term)));
         self.ownership.fences.fence_replicas(&own_epochs.filter(|&(_, epoch)| epoch > 0).collect());
         // The start has not saved the IDs of a record that it has applied.
-        let mut needs_record =
+        let needs_record =
             !self.ownership.fences.is_record_applied() || self.ownership.fences.get_last_epoch() > 0;
+        let is_record_pending = AtomicBool::new(needs_record);
+        tokio::select! {
+            biased;
+            result = self.poll_recovery_record(needs_record, &is_record_pending) => result,
+            never = self.poll_peer_ids(&is_record_pending) => match never {},
+        }
+    }
+
+    /// Raft takes a replica into an epoch without the bucket. So while `is_record_pending`, the peers supply its ID.
+    async fn poll_peer_ids(&self, is_record_pending: &AtomicBool) -> Infallible {
+        loop {
+            sleep(EPOCH_POLL_INTERVAL).await;
+            if !is_record_pending.load(Ordering::Relaxed) {
+                continue;
+            }
+            let statuses = self.node.workers.list_group_statuses().await;
+            let epoch = statuses.iter().map(|status| get_epoch(status.term)).max().unwrap_or(0);
+            if epoch == 0 || self.recovery_records.get_recovery_ids().contains_key(&epoch) {
+                continue;
+            }
+            let addresses = self.cluster.list_observer_addresses();
+            for mut ids in self.recovery_records.collect_peer_ids(&addresses).await {
+                // No replica of this node has taken part in a later recovery.
+                ids.retain(|id_epoch, _| *id_epoch <= epoch);
+                // Only the record decides which of two nodes with different IDs must stop.
+                self.recovery_records.adopt_recovery_ids(&ids, "a running node").await.ok();
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn poll_recovery_record(
+        &self,
+        mut needs_record: bool,
+        is_record_pending: &AtomicBool,
+    ) -> Result<(), NodeError> {
         loop {
             let has_coordinator = self.cluster.find_coordinator().is_some();
             needs_record |= !has_coordinator || self.ownership.fences.has_unread_epoch();
             if needs_record {
+                is_record_pending.store(true, Ordering::Relaxed);
                 match self.apply_recovery_record().await {
                     Ok(ids) => {
                         self.recovery_records.adopt_recovery_ids(&ids, "the bucket").await?;
+                        is_record_pending.store(false, Ordering::Relaxed);
                         needs_record = !has_coordinator;
                     }
                     Err(error) if self.tiering.take_warning_permit() => {

@@ -138,3 +138,25 @@ fn keep_streams_beside_nodes_of_discarded_recovery_at_cluster_version_8() {
         }
     });
 }
+
+#[test]
+fn refuse_nodes_that_have_joined_discarded_recovery_during_store_outage() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let ([backup, second, third], processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(6)).await;
+        drop(processes);
+        let (bucket, others) = (launcher.object_store.fork(), [second, third]);
+        let first = recover_backup(&mut launcher, &backup, &bucket).await;
+        store.state.lock().is_down = true;
+        let processes = start_other_nodes(&mut launcher, &others);
+        sleep(Duration::from_secs(20)).await;
+        drop((first, processes));
+        store.state.lock().is_down = false;
+
+        let _survivor = recover_backup(&mut launcher, &backup, &bucket).await;
+        let processes = start_other_nodes(&mut launcher, &others);
+        sleep(Duration::from_secs(10)).await;
+        assert_nodes_are_refused(processes).await;
+    });
+}
