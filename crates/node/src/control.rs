@@ -116,6 +116,8 @@ pub(crate) enum ControlRequest {
     FindCachedTable { cluster_id: ClusterId, group: GroupId, key: tailwater_types::ObjectKey },
     /// Answered with an `Option<RecoveryIds>`, which only a running node of that cluster fills.
     GetRecoveryIds(ClusterId),
+    /// Answered with a `Vec<(GroupId, TermReport)>`, for the groups of `node`.
+    ListTermReports { cluster_id: ClusterId, node: NodeId },
 }
 
 impl ControlRequest {

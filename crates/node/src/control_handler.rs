@@ -11,6 +11,7 @@ use crate::Node;
 use crate::cluster_status::StatusReport;
 use crate::control::ControlRequest;
 use crate::forced_recovery::RecoveryResponse;
+use crate::worker_request::WorkerRequest;
 
 /// Below the timeout of a control call.
 const PEER_CATALOG_TIMEOUT: Duration = Duration::from_millis(1800);
@@ -136,6 +137,13 @@ impl Node {
             ControlRequest::ListGenerations { cluster_id, node } => {
                 codec::encode(&match find_running(cluster_id) {
                     Some(running) => running.disk_trust.list_generations(node).await,
+                    None => Vec::new(),
+                })
+            }
+            ControlRequest::ListTermReports { cluster_id, node } => {
+                let build_request = |sender| WorkerRequest::ListTermReports(node, sender);
+                codec::encode(&match find_running(cluster_id) {
+                    Some(_) => local.workers.call_all(build_request).await.concat(),
                     None => Vec::new(),
                 })
             }

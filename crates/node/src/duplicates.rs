@@ -25,7 +25,7 @@ use crate::local_node::LocalNode;
 pub const DUPLICATE_PATH: &str = "DUPLICATE";
 const ASKED_PEER_COUNT: usize = 3;
 /// The longest delay that an unreachable peer adds to a start.
-const STARTUP_CALL_TIMEOUT: Duration = Duration::from_millis(300);
+pub(crate) const STARTUP_CALL_TIMEOUT: Duration = Duration::from_millis(300);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A starting process is refused once another has been the active run for this long.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(4);

@@ -34,6 +34,12 @@ pub enum NodeError {
          to use this data directory instead, stop that process and remove the file `DUPLICATE` here"
     )]
     DuplicateId(NodeId),
+    /// The directory and the running peers have continued in different copies of the cluster.
+    #[error(
+        "the log of group {0} in this data directory conflicts with that of its running quorum, so they have run in \
+         different copies of the cluster, as in a drill; if those peers are the original, start this node on an empty directory"
+    )]
+    ForkedLog(GroupId),
     /// The cluster has continued from a backup that precedes a recovery of this directory.
     #[error(
         "this data directory and {holder} are from two different runs of `cluster recover` with epoch {epoch}, as after \

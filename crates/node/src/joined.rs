@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::Mutex;
 use tailwater_placement::ClusterDescriptor;
 
 use crate::clean_stop::StopClaims;
@@ -11,6 +12,7 @@ use crate::cluster_status::StatusCollector;
 use crate::duplicates::DuplicateDetector;
 use crate::fingerprint::Fingerprints;
 use crate::forced_recovery::RecoveryRecords;
+use crate::fork_check::TermReports;
 use crate::identity::Identity;
 use crate::local_node::LocalNode;
 use crate::ownership::BucketOwnership;
@@ -36,6 +38,8 @@ pub struct JoinedNode {
     pub(crate) trust_requester: TrustRequester,
     /// Whether the object store is a directory, and so may use the node's disk. Set by the startup checks.
     pub(crate) is_store_local: AtomicBool,
+    /// Set by the startup checks, and taken by the recovery.
+    pub(crate) term_reports: Mutex<TermReports>,
 }
 
 impl JoinedNode {
@@ -54,6 +58,7 @@ impl JoinedNode {
             status_collector: StatusCollector::new(node, &cluster, &ownership),
             trust_requester: TrustRequester::new(node, &cluster, &position_records),
             is_store_local: AtomicBool::new(false),
+            term_reports: Mutex::default(),
             binding,
             fingerprints,
             ownership,
@@ -79,6 +84,7 @@ impl JoinedNode {
     /// `url` and `endpoint` are the configured address of the object store.
     ///
     /// 1. Waits until no peer hears another process with this node's ID, or fails if that one keeps running.
+    ///    Meanwhile it collects the reports with which the recovery refuses a forked log.
     /// 2. Waits while an object store that is new to this data directory lacks the catalog.
     /// 3. Fails if the cluster has discarded a forced recovery of this directory.
     /// 4. Selects this node's freshness marker.
@@ -90,7 +96,7 @@ impl JoinedNode {
     ) -> Result<StopClaim, NodeError> {
         let is_store_local = url.is_empty() || url.to_ascii_lowercase().starts_with("file:");
         self.is_store_local.store(is_store_local, Ordering::Relaxed);
-        self.duplicate_detector.wait_for_exclusive_id().await?;
+        futures::join!(self.duplicate_detector.wait_for_exclusive_id(), self.collect_term_reports()).0?;
         self.binding.wait_for_cluster_store(url, endpoint).await?;
         self.recovery_records.verify_recovery_ids(|| self.stop_claims.is_resumed()).await?;
         let environment = &self.node.environment;

@@ -30,6 +30,7 @@ mod erasure;
 mod error;
 mod fingerprint;
 mod forced_recovery;
+mod fork_check;
 mod forwarding;
 mod forwarding_grid;
 mod founder;

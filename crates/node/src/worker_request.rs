@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot::Sender;
 use tailwater_placement::ClusterMap;
+use tailwater_raft::TermReport;
 use tailwater_replica_store::StagedSnapshot;
 use tailwater_replication::{
     DependentCounts, ForcedEpoch, GroupCapture, GroupStatus, LookupTicket, QueryTicket, ReadTicket,
@@ -39,6 +40,7 @@ pub enum WorkerRequest {
     ListReplicaReports(Sender<Vec<ReplicaReport>>),
     ReadUncommittedPage(GroupId, LogIndex, Sender<Option<UncommittedPage>>),
     ListGenerations(NodeId, Sender<Vec<(GroupId, MemberGeneration)>>),
+    ListTermReports(NodeId, Sender<Vec<(GroupId, TermReport)>>),
     FindSupersededGroup(Vec<(GroupId, MemberGeneration)>, Sender<Option<GroupId>>),
     TrustDisk(Sender<usize>),
     SetDirectoryState(ReplicaVerdicts, Sender<DependentCounts>),

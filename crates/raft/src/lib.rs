@@ -32,6 +32,7 @@
 mod election;
 mod follower;
 mod forced;
+mod fork;
 mod generation;
 mod invariants;
 mod kept_entries;
@@ -45,6 +46,7 @@ mod verification;
 mod versions;
 
 pub use forced::{EpochCheck, get_epoch};
+pub use fork::TermReport;
 pub use kept_entries::{LogEvidence, find_kept_index_beside_suspects};
 pub use leader::FollowerStatus;
 pub use log::{Log, get_entry_bytes};

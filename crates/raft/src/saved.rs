@@ -96,7 +96,16 @@ impl SavedReplica {
         saved
     }
 
-    fn get_last(&self) -> LogPosition {
+    /// Returns the generations in effect at the last entry.
+    pub(crate) fn get_last_generations(&self) -> &Generations {
+        let mut generations = self.entries.iter().filter_map(|entry| match &entry.payload {
+            Payload::Generations(generations) => Some(&**generations),
+            _ => None,
+        });
+        generations.next_back().unwrap_or(&self.generations)
+    }
+
+    pub(crate) fn get_last(&self) -> LogPosition {
         let term = self.entries.last().map_or(self.applied.term, |entry| entry.term);
         LogPosition { term, index: self.applied.index + self.entries.len() as u64 }
     }

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use tailwater_raft::{EpochCheck, LogEvidence, get_entry_bytes, get_epoch, is_member};
+use tailwater_raft::{EpochCheck, LogEvidence, TermReport, get_entry_bytes, get_epoch, is_member};
 use tailwater_streams::{Command, GroupTime, LogRecord};
 use tailwater_types::{
     ClusterVersion, Entry, GroupId, LogIndex, LogPosition, MemberGeneration, Membership, NodeId, Payload,
@@ -217,6 +217,13 @@ impl Shard {
         let logs = self.groups.iter().map(|group| (group.id, group.replica.get_log()));
         logs.filter(|(_, log)| is_member(log.get_membership(), node))
             .filter_map(|(id, log)| Some((id, log.get_generations().find_member(node)?)))
+            .collect()
+    }
+
+    /// Returns a report of each verified replica in whose group `node` is a member.
+    pub fn list_term_reports(&self, node: NodeId) -> Vec<(GroupId, TermReport)> {
+        (self.groups.iter().filter(|group| is_member(group.replica.get_log().get_membership(), node)))
+            .filter_map(|group| Some((group.id, group.replica.build_term_report()?)))
             .collect()
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tailwater_raft::{HardState, SavedReplica};
+use tailwater_raft::{HardState, SavedReplica, TermReport};
 use tailwater_streams::GroupHeader;
 use tailwater_types::codec::{self, DecodeError};
 use tailwater_types::{Bytes, Entry, GroupId, LogIndex, LogPosition, NodeId, Trust};
@@ -224,6 +224,11 @@ impl RecoveredGroup {
     pub fn get_trust(&self) -> Option<Trust> {
         let hard_state = &self.state.replica.hard_state;
         hard_state.removed_at.is_none().then_some(hard_state.trust)
+    }
+
+    /// See [`SavedReplica::is_forked_from`].
+    pub fn is_forked_from(&self, reports: &[TermReport]) -> bool {
+        self.state.replica.is_forked_from(reports)
     }
 
     pub(crate) fn create_empty(group: GroupId) -> Self {

@@ -42,6 +42,7 @@ impl WorkerRequest {
             Self::ReadUncommittedPage(group, after_index, sender) => {
                 send_reply(sender, shard.read_uncommitted_page(group, after_index));
             }
+            Self::ListTermReports(node, sender) => send_reply(sender, shard.list_term_reports(node)),
             Self::ListGenerations(node, sender) => send_reply(sender, shard.list_generations(node)),
             Self::FindSupersededGroup(members, sender) => {
                 send_reply(sender, shard.find_superseded_group(&members))

@@ -2,6 +2,7 @@
 
 mod claims;
 mod copies;
+mod forks;
 mod memory_snapshots;
 mod missing_objects;
 mod observers;

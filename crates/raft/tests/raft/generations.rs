@@ -137,3 +137,14 @@ fn trust_disk_for_one_run_and_never_after_detected_loss() {
     assert_eq!(cluster.call_replica(B, |replica, _| replica.trust_disk()), Some(false));
     assert!(!commit_command(&mut cluster, A, "y", &[A, B]));
 }
+
+#[test]
+fn detect_disk_that_has_run_in_copy_of_group() {
+    let mut cluster = create_cluster(3, 3);
+    let mut copy = cluster.clone();
+    lose_power(&mut copy);
+    assert_recovery(&mut copy, &[A, B, C]);
+    assert!(!is_disk_forked(&copy, B));
+    cluster.start_on_disk(B, copy.get_node(B).get_disk().clone(), Trust::Unverified);
+    assert!(is_disk_forked(&cluster, B));
+}

@@ -8,6 +8,8 @@ use rand::{Rng, SeedableRng};
 use tailwater_model_check::cluster::{Cluster, DuplicateDisk, Envelope, Fault, Weakness};
 use tailwater_types::{LogIndex, NodeId};
 
+use crate::support::is_disk_forked;
+
 const STEP_COUNT: usize = 3000;
 const DEFAULT_SEED_COUNT: u64 = 400;
 
@@ -212,6 +214,9 @@ impl Simulation {
             // The invariants of a replica presume those of the group.
             if self.cluster.history.get_violation().is_none() {
                 self.cluster.list_nodes().for_each(|id| self.cluster.get_replica(id).assert_invariants());
+                if let Some(id) = self.cluster.list_nodes().find(|&id| is_disk_forked(&self.cluster, id)) {
+                    return Err(format!("the disk of node {id} counts as forked"));
+                }
             }
         }
         let commit_index = self.cluster.history.get_commit_index();

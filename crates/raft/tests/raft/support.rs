@@ -83,3 +83,10 @@ pub fn assert_recovery(cluster: &mut Cluster, voters: &[NodeId]) {
     assert_eq!(cluster.history.get_violation(), None);
     assert!(is_recovered, "the group did not recover to the voters {voters:?}");
 }
+
+/// Returns whether the other nodes' reports would refuse a start of `id` on its disk.
+pub fn is_disk_forked(cluster: &Cluster, id: NodeId) -> bool {
+    let peers = cluster.list_nodes().filter(|&peer| peer != id);
+    let reports: Vec<_> = peers.filter_map(|peer| cluster.get_replica(peer).build_term_report()).collect();
+    cluster.get_node(id).get_disk().is_forked_from(&reports)
+}

@@ -1,0 +1,72 @@
+//! One node returns on a snapshot that has run in a drill.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailwater_node::NodeError;
+use tokio::time::{sleep, timeout};
+
+use super::{STREAM_COUNT, create_tiered_cluster, snapshot_machines};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::identity::snapshot_to_new_machine;
+use crate::{check_streams, create_streams};
+
+/// Returns the original's machines, its nodes 1 and 3, and the disk of node 2 after the drill.
+async fn run_drill(launcher: &mut Launcher, has_own_bucket: bool) -> ([Machine; 3], Vec<Process>, Machine) {
+    let (machines, mut processes) = create_tiered_cluster(launcher).await;
+    let snapshots = snapshot_machines(&machines);
+    if has_own_bucket {
+        let bucket = Arc::new(launcher.object_store.fork());
+        launcher.node_stores.extend([1, 2, 3].map(|id| (id, bucket.clone() as _)));
+    }
+    let network = launcher.switch_to_new_network();
+    launcher.address_prefix = "drill";
+    let drill = launcher.start_nodes(&snapshots);
+    sleep(Duration::from_secs(10)).await;
+    drop(drill);
+    (launcher.network, launcher.address_prefix) = (network, "a");
+    launcher.node_stores.clear();
+    processes.remove(1);
+    create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+    (machines, processes, snapshot_to_new_machine(&snapshots[1]))
+}
+
+async fn assert_streams_are_readable(process: &Process) {
+    assert_eq!(process.node.get_cluster_status().await.groups_available, 8, "groups are unavailable");
+    check_streams(process, 2 * STREAM_COUNT).await;
+}
+
+#[test]
+fn refuse_disk_of_drill_beside_running_quorum() {
+    for has_own_bucket in [true, false] {
+        run_test(async |mut launcher| {
+            let (_, processes, disk) = run_drill(&mut launcher, has_own_bucket).await;
+            // The second start finds a WAL that the freshness marker verifies.
+            for _ in 0..2 {
+                let mut process = launcher.start_node(2, &disk).unwrap();
+                sleep(Duration::from_secs(10)).await;
+                assert_streams_are_readable(&processes[0]).await;
+                let result = timeout(Duration::from_secs(1), &mut process.task).await;
+                assert!(matches!(result, Ok(Ok(Err(NodeError::ForkedLog(_))))), "{result:?}");
+            }
+            let process = launcher.start_node(2, &Machine::default()).unwrap();
+            wait_until(async || process.is_ready().await).await;
+            check_streams(&process, 2 * STREAM_COUNT).await;
+        });
+    }
+}
+
+/// See journal/bugs/disk-of-drill-supersedes-running-quorum.md.
+#[test]
+#[should_panic(expected = "groups are unavailable")]
+fn refuse_disk_of_drill_that_starts_before_its_peers() {
+    run_test(async |mut launcher| {
+        let (machines, processes, disk) = run_drill(&mut launcher, true).await;
+        drop(processes);
+        let _process = launcher.start_node(2, &disk).unwrap();
+        sleep(Duration::from_secs(3)).await;
+        let processes = [1, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        sleep(Duration::from_secs(20)).await;
+        assert_streams_are_readable(&processes[0]).await;
+    });
+}
