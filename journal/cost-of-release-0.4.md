@@ -129,3 +129,19 @@ BENCHMARK_PROGRAM=BUILD/tailwater BENCHMARK_GENERATOR=NEW_BUILD/tailwater script
 
 At 100,000/s, the median p99 is a tenth of the first version's, with 25% less CPU time. At 30,000/s, the first version still has the lower latency, for 65% more CPU time,
 because a busy worker now [waits to form batches](worker-pacing.md).
+
+## The fixes of hangs and outages
+
+11ca547c alternated three times with 9521f151 on a quiet 32-core machine, as release builds, with `scripts/benchmark.sh`. It has the fixes of disk space, repairs, cold waits and timers, which each add a check
+to the path of an append. It lacks the later probes for retention (4ba06035). The fixes were not timed one by one, and not on a cluster.
+
+| Scenario | Version | Stored (thousands/s) | p50 (ms) | p99 (ms) | CPU (µs) |
+|---|---|---|---|---|---|
+| `chat-60000` | 9521f151 | 60, 59, 60 | 5.7, 6.0, 5.6 | 13.0, 11.5, 10.7 | 61, 65, 60 |
+| | 11ca547c | 60, 60, 59 | 6.2, 5.9, 5.6 | 12.1, 11.4, 11.0 | 66, 62, 61 |
+| `routed-batches-250000` | 9521f151 | 252, 223, 246 | 16, 36, 10 | 659, 8,389, 317 | 21.9, 25.1, 21.8 |
+| | 11ca547c | 219, 250, 249 | 1,368, 7.9, 7.9 | 8,651, 44, 205 | 26.7, 20.7, 20.6 |
+| `routed-appends-300000` | 9521f151 | 247, 302, 277 | 717, 58, 221 | 9,175, 4,882, 7,668 | 23.4, 19.5, 20.9 |
+| | 11ca547c | 242, 281, 284 | 1,876, 68, 111 | 10,748, 3,523, 7,012 | 23.8, 20.9, 20.6 |
+
+No difference exceeds the spread of the runs. The last two scenarios were at this machine's capacity, and three of their twelve runs ended with unacknowledged writes, two of them with 11ca547c. None had a violation.
