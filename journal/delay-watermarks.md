@@ -61,7 +61,8 @@ Probing always would load clusters in which nothing is due for months. Letting `
 - A late report without names stops the clock, whose own count can be past a deadline by then. So no further time is confirmed until the clock runs again.
 - The clock gets at most 8 s ahead of the watermark, because a spread of over 10 s would make each append rewrite its stream's expiry row. With a constant lag of 16 s, it runs at half speed.
 - A shard probes its own node too, whose other workers can stall alone.
-- A new run treats a member that it has not heard as silent since its own start.
+- A new run treats a member that it has not heard as silent since its own start, unless that member is dead, drained or leaving.
+- Pauses count from cluster version 9 on. Before, an unnamed wait stops the clocks, and pauses of 0.4 s, 7 s apart, stopped all timers.
 - A router tells a group's replicas when a refused client will retry, and they repeat its report until then, for up to 512 KiB of names in each shard.
 - A congestion ends when the watermark is 5 s past the last sign of congestion, or 25 s after that sign.
 - A node that has answered no probe of the last 25 s [holds no timer](bugs/unanswered-probes-stop-all-timers.md), even if its reports keep arriving.

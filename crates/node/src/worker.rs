@@ -206,6 +206,7 @@ impl Worker {
             context.set_placement(group, &map);
         }
         context.shard.set_zones(collect_zones(&map));
+        context.set_member_states(&map);
         let wal = WorkerWal::new(shared.wal.clone(), index.into());
         let mut worker = Self {
             node,
@@ -420,9 +421,11 @@ impl Worker {
             Event::Send(destination, message) => outbox.send(destination, message),
             Event::JobResult(result) => result.complete_job(&mut self.context, &self.shared.store),
             Event::Request(request) => {
-                // The checkpoint's bytes move from the shard's count to the disk's.
-                if matches!(*request, WorkerRequest::FinishCheckpoint(_)) {
-                    self.update_condition();
+                match &*request {
+                    // The checkpoint's bytes move from the shard's count to the disk's.
+                    WorkerRequest::FinishCheckpoint(_) => self.update_condition(),
+                    WorkerRequest::SetMap { map, .. } => self.context.set_member_states(map),
+                    _ => {}
                 }
                 request.execute_request(&mut self.context);
             }

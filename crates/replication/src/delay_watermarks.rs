@@ -6,7 +6,7 @@
 //! name. No timer fires on the time after the watermark of a node that is congested, or whose answer is overdue. See
 //! `journal/delay-watermarks.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -83,8 +83,9 @@ impl ProbedNode {
 pub(crate) struct DelayWatermarks {
     nodes: BTreeMap<NodeId, ProbedNode>,
     /// The runs that have announced their stop, which hold no timer. A link reset proves no stop, because a firewall or a
-    /// proxy also resets the links of a node that still has clients.
-    stopped_runs: BTreeMap<NodeId, RunId>,
+    /// proxy also resets the links of a node that still has clients. `None` stands for the unknown run of an inactive member.
+    stopped_runs: BTreeMap<NodeId, Option<RunId>>,
+    inactive_members: BTreeSet<NodeId>,
     /// At most the watermark of each node that holds the timers, and absent only if there is none.
     min_watermark: Option<Duration>,
     /// The interval between the probes of a node that is not congested.
@@ -114,12 +115,12 @@ impl DelayWatermarks {
     }
 
     pub(crate) fn record_stop(&mut self, node: NodeId, run_id: RunId) {
-        self.stopped_runs.insert(node, run_id);
+        self.stopped_runs.insert(node, Some(run_id));
     }
 
     /// Records a message from the run `run_id` of `node`.
     pub(crate) fn record_run(&mut self, node: NodeId, run_id: RunId) {
-        if self.stopped_runs.get(&node).is_some_and(|&stopped_id| stopped_id != run_id) {
+        if self.stopped_runs.get(&node).is_some_and(|&stopped_id| stopped_id != Some(run_id)) {
             self.stopped_runs.remove(&node);
         }
     }
@@ -184,8 +185,13 @@ impl Context {
         });
         for node in health.iter_members().chain([own_node]).filter(|&node| is_routine(node)) {
             let silence = if node == own_node { Duration::ZERO } else { health.get_silence(node, now) };
-            // A node that this run has never heard may have been cut off just before it.
-            watermarks.nodes.entry(node).or_insert_with(|| ProbedNode::new(now.saturating_sub(silence)));
+            watermarks.nodes.entry(node).or_insert_with(|| {
+                // An active member that this run has never heard may have been cut off just before it.
+                if silence >= PROBING_TIMEOUT && watermarks.inactive_members.contains(&node) {
+                    watermarks.stopped_runs.entry(node).or_default();
+                }
+                ProbedNode::new(now.saturating_sub(silence))
+            });
         }
         watermarks.stopped_runs.retain(|&node, _| health.is_member(node));
     }
@@ -268,6 +274,11 @@ impl Shard {
         *start_time = needs_probes.then(|| start_time.unwrap_or(context.now));
         context.retention_holds.remove_ended_holds(context.now);
         context.update_probed_nodes();
+    }
+
+    /// Sets the members that are dead, drained or leaving, and so may be stopped for good.
+    pub fn set_inactive_members(&mut self, nodes: impl Iterator<Item = NodeId>) {
+        self.context.delay_watermarks.inactive_members = nodes.collect();
     }
 
     /// Sets when the oldest wait began that this worker's router cannot name. Call it in each tick, and after a pause.

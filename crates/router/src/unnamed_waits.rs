@@ -7,6 +7,8 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use tailwater_types::ClusterVersion;
+
 use crate::RouterHandle;
 use crate::config::Millis;
 use crate::requests::MIN_REPORTED_WAIT;
@@ -100,8 +102,12 @@ impl RouterHandle {
     /// Returns what [`Self::update_unnamed_waits`] returns.
     pub fn record_pause(&self, duration: Duration, now: Duration) -> Option<Duration> {
         self.update_router(|router| {
+            // Under an earlier version, an unnamed wait stops all service clocks, and each pause would lose about 10 s.
+            let is_supported = router.requests.cluster_version >= ClusterVersion::RELEASE_0_4_REPAIRS;
             let waits = router.requests.get_unnamed_waits();
-            waits.record_pause(duration.as_millis() as Millis, now.as_millis() as Millis);
+            if is_supported {
+                waits.record_pause(duration.as_millis() as Millis, now.as_millis() as Millis);
+            }
             waits.find_start_time().map(Duration::from_millis)
         })
     }

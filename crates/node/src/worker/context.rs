@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::channel::oneshot;
-use tailwater_placement::ClusterMap;
+use tailwater_placement::{ClusterMap, MemberState};
 use tailwater_replica_store::StagedSnapshot;
 use tailwater_replication as replication;
 use tailwater_replication::Shard;
@@ -48,6 +48,11 @@ impl ShardContext {
             (true, false) => self.shard.set_preferred_leader(group, &placement.voters),
             (false, _) => {}
         }
+    }
+
+    pub fn set_member_states(&mut self, map: &ClusterMap) {
+        let inactive_members = map.iter_members().filter(|(_, member)| member.state != MemberState::Active);
+        self.shard.set_inactive_members(inactive_members.map(|(node, _)| node));
     }
 }
 

@@ -167,10 +167,21 @@ fn announce_time_of_retry_once_to_each_replica() {
 #[test]
 fn count_consecutive_pauses_as_one_wait_of_up_to_25_seconds() {
     let (harness, pause) = (Harness::new(), Duration::from_secs(5));
+    let cluster_version = tailwater_types::ClusterVersion::RELEASE_0_4_REPAIRS;
+    harness.router.set_feed_limits(tailwater_router::FeedLimits { cluster_version, ..Default::default() });
     for (pause_count, expected_start_index) in (1..).zip([0, 0, 0, 0, 1, 2]) {
         let start_time = harness.router.record_pause(pause, harness.now + pause * pause_count);
         assert_eq!(start_time, Some(harness.now + pause * expected_start_index), "pause_count={pause_count}");
     }
+}
+
+#[test]
+fn stop_no_clock_for_a_pause_before_the_upgrade_is_finalized() {
+    let mut harness = Harness::new();
+    harness.advance_time(1_000);
+    harness.router.record_pause(Duration::from_millis(400), harness.now);
+    harness.advance_time(5_000);
+    assert_eq!(harness.delay_reports, []);
 }
 
 #[test]
