@@ -76,6 +76,7 @@ async fn maintain_disk(node: &LocalNode, shared: &Shared, is_store_local: bool) 
         let space = DiskSpace { available_bytes, reserved_bytes, rows, hot_file_bytes, upload_reserve_bytes };
         let is_full = space.is_full();
         shared.tiering.set_disk_full(is_full);
+        shared.tiering.set_disk_exhausted(space.is_exhausted());
         shared.tiering.set_free_disk_bytes(available_bytes, space.get_append_limit_bytes().saturating_mul(2));
         if is_store_local {
             shared.tiering.set_available_disk_bytes(available_bytes, space.get_bucket_margins());

@@ -148,6 +148,7 @@ pub struct TieringContext {
     /// The rates of background transfers.
     pub pacing: crate::TieringPacing,
     pub(crate) is_disk_full: AtomicBool,
+    pub(crate) is_disk_exhausted: AtomicBool,
     pub(crate) disk_space: DiskSpace,
     /// Present once the row archive is enabled.
     pub(crate) local_tables: OnceLock<LocalTables>,
@@ -170,6 +171,7 @@ impl TieringContext {
             upload_window: UploadWindow::new(config.max_concurrent_uploads),
             pacing: Default::default(),
             is_disk_full: AtomicBool::new(false),
+            is_disk_exhausted: AtomicBool::new(false),
             disk_space: DiskSpace::default(),
             config,
             bucket,
@@ -230,6 +232,11 @@ impl TieringContext {
     /// Limits the outputs of maintenance, for a bucket on the node's disk.
     pub fn set_available_disk_bytes(&self, available_bytes: u64, margins: DiskMargins) {
         self.disk_space.set_available_bytes(available_bytes, margins);
+    }
+
+    /// Suspends evictions to the archive. Like deletions, they take space until the rows are merged.
+    pub fn set_disk_exhausted(&self, is_exhausted: bool) {
+        self.is_disk_exhausted.store(is_exhausted, Ordering::Relaxed);
     }
 
     /// Suspends merges, whose outputs stay beside their inputs for a while. The bucket may be on the same disk.

@@ -250,6 +250,36 @@ fn keep_space_for_uploads_to_disk_that_holds_the_bucket() {
     });
 }
 
+fn count_archived_streams(process: &Process) -> u64 {
+    let view = process.node.open_view(GroupId(0)).unwrap();
+    view.get_header().unwrap().archive.as_ref().map_or(0, |archive| archive.archived_count)
+}
+
+#[test]
+fn delay_evictions_while_disk_refuses_deletions() {
+    run_test(async |mut launcher| {
+        launcher.seed_count = 1;
+        let machine = Machine::default();
+        let process = launcher.start_node(1, &machine).unwrap();
+        process.node.initialize_cluster(1, Some(1)).await.unwrap();
+        create_streams(&process, 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(20)).await;
+        drop(process);
+        launcher.lifecycle.archive_delay = Duration::from_secs(8);
+        let process = launcher.start_node(1, &machine).unwrap();
+        let end_time = Instant::now() + Duration::from_secs(20);
+        while Instant::now() < end_time {
+            let free_bytes = machine.rows.get_usage().live_bytes * 9 / 10;
+            machine.disk.set_capacity(machine.disk.get_used_bytes() + free_bytes);
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!(count_archived_streams(&process), 0);
+        assert!(is_write_refused(&process, 0, Operation::Delete).await);
+        machine.disk.set_capacity(u64::MAX);
+        wait_until(async || count_archived_streams(&process) == STREAM_COUNT as u64).await;
+    });
+}
+
 /// Expected to fail. See `journal/bugs/full-disk-stops-archive.md`.
 #[test]
 #[should_panic(expected = "idle streams stay on the full disk")]
@@ -264,15 +294,11 @@ fn archive_idle_streams_while_full_disk_stops_the_service_clock() {
         sleep(Duration::from_secs(2)).await;
         let reserved_bytes = process.node.get_config().get_budgets().reserved_disk_bytes;
         machine.disk.set_capacity(machine.disk.get_used_bytes() + reserved_bytes / 2);
-        let count_archived_streams = || {
-            let view = process.node.open_view(GroupId(0)).unwrap();
-            view.get_header().unwrap().archive.as_ref().map_or(0, |archive| archive.archived_count)
-        };
         sleep(Duration::from_secs(15)).await;
-        assert_eq!(count_archived_streams(), 0);
+        assert_eq!(count_archived_streams(&process), 0);
         sleep(Duration::from_secs(45)).await;
         assert!(is_write_refused(&process, 0, build_append("x")).await);
-        assert_eq!(count_archived_streams(), 10, "idle streams stay on the full disk");
+        assert_eq!(count_archived_streams(&process), 10, "idle streams stay on the full disk");
     });
 }
 

@@ -12,6 +12,7 @@ mod run_writer;
 mod scanner;
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tailwater_archive::MAX_VALUE_BYTES;
@@ -175,7 +176,10 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             max_record_bytes: MAX_VALUE_BYTES,
             is_preview: true,
         };
-        if self.lacks_space_for_run() || !self.has_idle_stream(policy).await? {
+        if self.lacks_space_for_run()
+            || self.lacks_space_for_evictions()
+            || !self.has_idle_stream(policy).await?
+        {
             return Ok(());
         }
         policy.is_preview = false;
@@ -199,6 +203,11 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         self.context
             .disk_space
             .is_below(self.context.config.archive.table_bytes as u64, OutputKind::OptionalRun)
+    }
+
+    /// A restore is exempt, because only evictions limit the rows that it adds.
+    fn lacks_space_for_evictions(&self) -> bool {
+        self.context.is_disk_exhausted.load(Ordering::Relaxed) && !self.get_header().restore.is_partial()
     }
 
     async fn has_idle_stream(&self, policy: SelectionPolicy) -> Result<bool> {
@@ -231,7 +240,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let initial_count = self.get_archive_state().eviction_count;
         let mut scanner = RecordScanner::start(self, &[run], run.run_id, Bytes::new()).await.without_cache();
         self.verify_access(required_access).await?;
-        while let Some(streams) = scanner.read_batch(|_, _| Ok(true)).await? {
+        'scan: while let Some(streams) = scanner.read_batch(|_, _| Ok(true)).await? {
             let mut evictions =
                 streams.into_iter().map(|(stream, _)| stream).map(ArchivedStream::into_eviction).peekable();
             while evictions.peek().is_some() {
@@ -244,6 +253,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                     batch.push(eviction);
                 }
                 let _permit = self.limits.batches.acquire_slot().await;
+                if self.lacks_space_for_evictions() {
+                    break 'scan;
+                }
                 self.require_access(required_access)?;
                 self.commit_archive_command(ArchiveCommand::Evict(run.run_id, batch)).await?;
             }
