@@ -1212,7 +1212,7 @@ The [next section](#after-9cf0b93f) covers the other objections.
 
 ## After 9cf0b93f
 
-A developer (a model) who wrote none of the weaker changes above went through those that were not restored. Nobody else has checked these restorations. They were run, but not with planted bugs.
+A developer (a model) who wrote none of the weaker changes above went through those that were not restored. The [verdicts below](#verdicts-on-the-new-changes) cover these restorations. They were run, but not with planted bugs.
 
 ### Restored
 
@@ -1250,21 +1250,59 @@ A developer (a model) who wrote none of the weaker changes above went through th
 
 18160b6a also adds exceptions to `docs/guarantees.md` that only other pages had: uses of a stream that the cluster cannot see, clocks that are set back, diverged replicas, and a plain `cluster claim-bucket`.
 
-### New changes
+### Verdicts on the new changes
 
-The verdicts on ef43982b and 4f5fdf6d come from their differences in the simulator. The other rows are their authors' descriptions, and are **not checked yet**. Expected failures that must now pass are omitted.
+The verdicts are from an independent tester (a model), who wrote none of these changes. They cover 9521f151 to bc975d0d, and rest on the code, unless they mention a run. Tests that were only added are omitted, and so are changes of a call's arguments.
 
-| Commit | Change |
-|---|---|
-| ef43982b | **Slightly weaker.** After the faults, the simulated operator follows any advice of `cluster recover` beside a refused intact disk. That recovery must lose nothing, but a wrong refusal of the disk no longer fails the seed |
-| 4f5fdf6d | **Slightly weaker.** If the recovery demands it, the operator starts the lost nodes on empty disks. Nothing checks that a copy has caused that demand |
-| ef43982b | `assert_append_is_kept_after_discarded_drill` repeats its recovery until it succeeds. The model requires no precision while a drill is not discarded |
-| 7fe2735f | The full promise check [adds a fault](promise-check.md#reaching-every-refusal) for each required refusal that its schedule has missed |
-| c8c3b9af | In the expected failure of an outdated seed, the empty node has only that seed. A variant that also reaches a current member must pass |
-| fc814d3b | `refuse_reservation_to_slow_follower_and_second_group` has the limit of the fix instead of 4.5 s. The test of a follower that needs a snapshot expects a rate of 10,000 to 10,500, which counts entry headers |
-| 4c8a8ec7, 5be8381d | A test of a full follower leaves 1/32 of the reserve instead of 1/8, in which its snapshot now fits. A test of deletions first lets the nodes drop their spare WAL files |
-| 80414c7c, 5e2456f2 | A tiering test expects `Missing` instead of `Unavailable`. The throttle's test has a path for each request |
-| 8f57d667 | Tests of the gateway and of replication replace that of the router's early verification. The other tests of watches have a TTL of 5 s instead of 120 s |
-| 0d22800c | Three tests on a shared link replace a `todo` for batches. A Python test of an abandoned request also accepts a reset |
-| eb70354a, 489c62cd, d57b5299 | The test of a hung row read uses the real row store. That of equal forks has 40 requests instead of 4. The gateway's test server has a partition delimiter |
-| 5fe89686, 24bbf6d8 and others | Scripts of fixed bugs are deleted, each after it had passed once |
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 44bcb589, 420a2af7, ef43982b, 489c62cd, 8f57d667, c8c3b9af | Eight expected failures | They must pass | Stricter. The two about timers activate the cluster version that their fixes need |
+| ef43982b | `assert_append_is_kept_after_drill` | It repeats the recovery until that succeeds | As strict about the append. Any refusal may now precede the success, although only `NodeStarting` is expected |
+| ef43982b | The model of verdicts | It has drills. Beside an undiscarded one it neither recovers nor requires precision | As strict in the old states, which had no such drill. **A recovery beside an undiscarded drill is not modelled,** and one [can cut appends](bugs/recovery-without-coordinator-cuts-after-drill.md) |
+| ef43982b | The simulated operator after a copy of the cluster | After the faults it recovers on any such advice beside a refused intact disk, not only after a lost claim | **Weaker for availability:** an intact disk that is refused for a wrong reason can now end in a recovery instead of a failed seed. That recovery must still lose nothing |
+| 4f5fdf6d | The operator of the recovery scenarios | It starts the lost nodes on empty disks if the command demands that | A correction for a new, documented refusal, made after a seed had failed. That seed has drills (replayed). Nothing checks that the refusal occurs only after one, and in such a run no lost node returns with its old disk |
+| 11ca547c | The metadata model | An epoch's first version is the first one that a listing shows | A correction, because that version is now random. Slightly weaker: one version of each epoch is taken on trust, although all streams must share it, and the old start stays accepted at version 9 |
+| fc814d3b | `refuse_reservation_to_slow_follower_and_second_group` | The limit is 10 s instead of 4.5 s | As exact, for a changed design. The cost is that **writes can be refused for 10 s.** A new test pins that bound, and the bound of a fifth of the time is unchanged |
+| fc814d3b | `report_writes_to_group_whose_follower_needs_a_snapshot` | 10,000 to 10,499 instead of 1 to 10,000 | Stricter |
+| fc814d3b | Raft's randomized test and the model checker | They pass no time to `advance_membership` | As strict, but neither explores the new promotion by time |
+| 1017743c | `drain_delete_queue_that_exceeds_the_timeout_of_a_request` | 240 s instead of 400 s, and progress after 120 s | Stricter |
+| 5e2456f2 | `settle_near_the_limit_of_the_store_and_recover` | Each request has its own object | As strict. A store's limit that only a few objects reach is not tested |
+| 80414c7c | `refuse_substituted_missing_or_stalled_object` | It expects `Missing` instead of `Unavailable` | As strict. A new test shows that the shard still refuses the read |
+| 8f57d667 | The router's tests in `watches.rs` | The TTL is 5 s instead of 120 s, and the test of early verification is removed with that mechanism | Stricter about renewals. Tests in the gateway and the shard replace the removed one, but none joins the two |
+| 8f57d667 | `fire_timer_while_batches_of_unknown_streams_wait` | The old body is `..._are_refused`, and still an expected failure | As strict. The old name now passes for an easier case, so it shows no complete fix |
+| bda6f70b | `report_lookups_batches_and_shared_reads_...` | It has bodies, and requires that all timers do not pause. It no longer waits for the connection's closure | Stricter. `limit_connections_and_tails` still checks that closure for one kind of request |
+| bda6f70b | `report_refused_read_until_its_retry_after` | `Retry-After` must be 6 s instead of 10 s | Slightly weaker in that precondition. The reports are checked at the same times |
+| 4c8a8ec7 | `accept_appends_in_other_groups_while_full_follower_blocks_one` | It leaves 1/32 of the reserve instead of 1/8 | As strict. The old input no longer blocks the group, and a new test requires that |
+| 5be8381d | `refuse_deletions_before_they_exhaust_the_disk` | The nodes first drop their spare WAL files | A correction of the setup, with the same assertions. That a node drops them and then accepts deletions safely is not tested |
+| 67ce9013, 3485c438, 5be8381d | `recover_full_follower_*`, new in 4c8a8ec7 | Its bound went from 1/16 of the reserve to 1/4 and back. Its setup checks the follower's bytes instead of `is_disk_full` | Weaker than 67ce9013, and equal to its first form and to the design's floor. The setup still shows that the follower has refused most bytes |
+| 25c8cd10, 88b48d7a | Three new tests of disk reservations | They count all objects, check after each append, and stop the store | Stricter |
+| eb70354a | `report_unfinished_read_of_rows` | It uses the real row store instead of a mock | Stricter |
+| 170e06f8 | `name_missing_coordinator_as_cause_on_empty_disk` | Renamed; two more nodes are stopped | As strict, for a changed design: the old input now becomes ready. It also checks that |
+| c8c3b9af | `admit_id_of_removed_coordinator_through_seed_with_outdated_map` | It passes, but its node now reaches a current member from the start | **An easier case under the old name.** The old case is still an expected failure, under a new name, and a known issue |
+| d57b5299 | The gateway's test server | It has a partition delimiter | As strict. No test there has the default of none any more |
+| 0d22800c | "large batches that have timed out are repeated one at a time" | Three tests on a shared link replace this `todo` | A correction: it prescribed one design, and they check the outcome |
+| 0d22800c | `test_discard_unsent_bytes_of_abandoned_request` | It accepts a reset, has a second size, and its server buffers less | As strict. The limit is the same |
+| 9cf0b93f, c7afca23 | `reloads.test.js` | An approval gets its tool's output. The second approval moves to its own test | As strict |
+| 3ad80502, b2d86e10 | The simulator's limits on entries and WAL batches, and its exception for a readmitted ID | Narrowed | Stricter. The first form was wrong for a fork's page, which does not shrink with the settings (replayed). The second exempts only that step, up to the production limit |
+| b32d2f27 | The simulator's checks of a sole survivor and of a blocked feed | Restored in a narrower form | Stricter |
+| b1e446bc | Five checks | Restored | Stricter. The soak's limit is 256 MiB instead of 512, and leaderships must be shed in 24 s instead of 30 |
+| 7fe2735f | The promise check | It provokes each refusal that its schedule has not, in up to four attempts | As strict about the promises, since all earlier faults remain. It no longer fails if the scheduled overload refuses nothing |
+| 7b89b44f, a4c0ef81 | `accept_moderate_write_...` and `bound_uncommitted_moderate_writes` | The first passed, and is an expected failure again. The second's bounds follow the reverted fix | As strict as at the start. The bug is open again |
+| 4ba06035 | `await_silent_node_until_the_timeout_...` | After an immediate link reset, timers wait 24 s instead of none | A correction for safety: a reset does not prove that a process has ended. **Weaker for lateness,** because the old form also showed punctual timers after a crash |
+| 5c6770c7, 880c6234 | Setup functions | Split, or given a parameter | As strict |
+| 31dd6a7a | `status_omits_remedies.py` | Deleted, although it would still fail. A process test checks the printed status | A correction: the promise concerns what `cluster status` prints, and the new test requires three remedies instead of any. **It is weaker for the JSON,** whose `remedies` still lacks them, with no test |
+| 5fe89686, 9834e75b, 5be8381d, 292bc2d9, 3047522a, 31dd6a7a | 24 other slow scripts and `slow_node_keeps_leaders.py` | Deleted after their fixes | **Weaker on real processes,** where these cases no longer run, although only the last ran in CI. Two of the four about disks had also passed without their fixes, so their passing shows nothing |
+
+| Commit | Document | Change | Verdict |
+|---|---|---|---|
+| 18160b6a | `guarantees.md` | The 30 s count from the request's last byte | **Weaker.** `http-api.md` already excluded the upload. The [bug](bugs/burst-of-large-appends-exceeds-limits.md) is not fixed by this, and stays a known issue |
+| 18160b6a | `guarantees.md` | New exceptions: diverged replicas, clocks set back, a claim without `--accept-loss`, and uses that the cluster cannot see | **Weaker in its words.** No behavior has changed, and the page had overstated it |
+| 18160b6a | `ai-sdk.md`, `concepts.md`, `tiering.md` | They name the limits of reloads, and that an archived stream can need the bucket | Weaker in their words, and corrections |
+| 6a2a8d35 | `tiering.md` | A table says when timers wait | Stronger against early timers. **Weaker for lateness:** one paused, isolated or powerless node now delays all timers by up to 25 s. It also adds a margin of 0.6 s, and two kinds of request that do not count |
+| 4ba06035, 9f26d6c8 | `tiering.md` | Timers also wait after a crash, a start beside a stopped node, and a worker's pause. The margin needs a finalized upgrade | **Weaker for lateness:** one crashed node delays all timers by up to 25 s, so the bound of 6 s in `guarantees.md` does not apply then. Stronger against early timers |
+| 6a2a8d35 | `security.md` | A refused request holds its stream's timers before its token is verified | **Weaker:** during an overload, a client without access can postpone an expiry |
+| 24bbf6d8 | `tiering.md`, `upgrades.md` | Erasure on a disk with the bucket needs twice a group's archive tables. The upgrade needs 35 MB instead of a tenth of the rows | The first is **weaker,** and a known issue; such a merge used to fill the disk. The second is stronger |
+| 1c7ff8cc, 50dcbea6 | `recovery.md` | A node that has seen a recovery waits for the bucket or a peer, and the command can refuse after a drill | Weaker for availability, to prevent two losses |
+| ebb400ce | `backups.md` | Never return a drill's disk to the original | Weaker in its words: it names a loss that only running voters can prevent |
+| 838b6560 | `producers.md` | Two more cases in which a cancelled Python producer counts as running | **Weaker,** for an [open bug](bugs/wait-for-hides-cancelled-task.md) with an expected failure. Stronger for closures |
+| 9cf0b93f | `ai-sdk.md` | An approval survives a reload, for 60 s | Stronger |
