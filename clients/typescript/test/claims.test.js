@@ -81,6 +81,32 @@ test("claims of responses", TEST_OPTIONS, async (context) => {
     },
   );
 
+  // A deletion frees the name as an expiry does.
+  const claimAfterRemovedFailures = async (failureCount) => {
+    const claimStep = () => claim(`removed-${failureCount}/`, buildRequest(1));
+    const failedStreams = [];
+    while (failedStreams.length < failureCount) {
+      const { stream, producer } = await claimStep();
+      await producer.close("failed");
+      failedStreams.push(stream);
+    }
+    const running = await claimStep();
+    for (const stream of failedStreams) await stream.delete();
+    const duplicate = await claimStep();
+    await Promise.all([running, duplicate].map(({ producer }) => producer?.close()));
+    assert.deepEqual([duplicate.stream.name, Boolean(duplicate.producer)], [running.stream.name, false]);
+  };
+
+  await context.test("a running response stays claimed after its failed attempts are removed", async () => {
+    for (const failureCount of [1, 2, 8]) await claimAfterRemovedFailures(failureCount);
+  });
+
+  await context.test(
+    "a running response stays claimed after nine failed attempts are removed",
+    { todo: "see journal/bugs/expired-attempt-repeats-step.md" },
+    () => claimAfterRemovedFailures(9),
+  );
+
   await context.test("questions, regenerations and other outputs get their own", async () => {
     const [send, regeneration] = [
       { messages: [question] },

@@ -2,7 +2,7 @@
 
 import type { UIMessageChunk } from "ai";
 import type { Client } from "../client.js";
-import { hasErrorCode } from "../errors.js";
+import { hasErrorCode, isAbsentStream } from "../errors.js";
 import type { Producer } from "../producer.js";
 import type { CreateOptions, Stream } from "../stream.js";
 import { buildHeader, type ChatRequest } from "./header.js";
@@ -11,6 +11,8 @@ import { buildHeader, type ChatRequest } from "./header.js";
 const DEFAULT_WRITER_TIMEOUT_SECONDS = 60;
 /** The request that stores this chunk writes the stream. It changes no message, and may precede the header. */
 const CLAIM_CHUNK: UIMessageChunk = { type: "start" };
+/** A failed attempt expires before its successor. An attempt is found after up to this many consecutive removed ones. */
+const MAX_REMOVED_ATTEMPT_COUNT = 8;
 const CONTENTLESS_CHUNK_TYPES = ["start", "start-step", "finish-step", "finish", "message-metadata"];
 
 export interface ClaimedResponse {
@@ -52,6 +54,26 @@ async function hasFailed(stream: Stream): Promise<boolean> {
   return false;
 }
 
+/** Unlike `HEAD`, a read renews the TTL, so a concurrent request also finds the stream. */
+async function renewIfPresent(stream: Stream): Promise<boolean> {
+  try {
+    await stream.readMessagePage({ offset: "now" });
+    return true;
+  } catch (error) {
+    if (isAbsentStream(error)) return false;
+    throw error;
+  }
+}
+
+/** Returns `startIndex` if no later attempt has a stream. */
+async function findLastAttempt(getAttempt: (index: number) => Stream, startIndex = 0): Promise<number> {
+  const streams = Array.from({ length: MAX_REMOVED_ATTEMPT_COUNT }, (_, index) =>
+    getAttempt(startIndex + 1 + index),
+  );
+  const skippedCount = (await Promise.all(streams.map(renewIfPresent))).lastIndexOf(true) + 1;
+  return skippedCount > 0 ? findLastAttempt(getAttempt, startIndex + skippedCount) : startIndex;
+}
+
 /**
  * Creates the stream of the response to `request`, with a name that starts with `prefix`. Requests that continue an equal
  * assistant message get the same stream, and only the first gets a `producer`, unless its response has failed or was
@@ -67,8 +89,9 @@ export async function claimResponse(
   const header = buildHeader(request);
   const key = header.data ? await computeDigest(header) : crypto.randomUUID();
   const { writerTimeoutSeconds = DEFAULT_WRITER_TIMEOUT_SECONDS } = options;
-  for (let attemptIndex = 0; ; attemptIndex++) {
-    const stream = client.getStream(`${prefix}${key}-${attemptIndex}`);
+  const getAttempt = (index: number) => client.getStream(`${prefix}${key}-${index}`);
+  for (let attemptIndex = header.data ? await findLastAttempt(getAttempt) : 0; ; attemptIndex++) {
+    const stream = getAttempt(attemptIndex);
     try {
       await stream.create({ ...options, writerTimeoutSeconds, contentType: "application/json" });
       if (!header.data || (await stream.tryAppendOnce(CLAIM_CHUNK)))

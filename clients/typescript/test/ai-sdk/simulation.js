@@ -1,6 +1,7 @@
 // Virtual time, and streams in memory, for the differential test.
 
 import { setImmediate as waitForTask } from "node:timers/promises";
+import { ResponseError } from "@tailwater/client";
 import { createGate } from "../support.js";
 
 const START_DATE_MS = Date.UTC(2020, 0);
@@ -55,6 +56,7 @@ export async function runInVirtualTime(start, getStallMs = () => 0) {
 class MemoryStream {
   #messages = [];
   #closeReason;
+  #isCreated = false;
   #change = createGate();
 
   constructor(name, random, getDelayMs) {
@@ -63,6 +65,11 @@ class MemoryStream {
 
   async create() {
     await this.#waitForNetwork();
+    this.#isCreated = true;
+  }
+
+  async readMessagePage() {
+    if (!this.#isCreated) throw new ResponseError("stream_not_found", this.name, 404, new Headers());
   }
 
   async tryAppendOnce(message) {
