@@ -321,7 +321,7 @@ impl Group {
     ) -> Result<ReadPlan, RowMiss> {
         let slot = self.find_stream_slot(cache, &request.name);
         match cache.get_row(slot) {
-            Row::Stream(Some(stream)) if self.header.is_regressed_partition(stream) => {
+            Row::Stream(Some(stream)) if self.header.is_regressed_partition(&request.name, stream) => {
                 Ok(ReadPlan::Unavailable)
             }
             Row::Stream(Some(stream)) if self.header.is_regressed(stream) => {

@@ -104,12 +104,16 @@ impl GroupHeader {
         self.feeds.as_ref().is_some_and(|state| state.owns_row(name, row))
     }
 
-    /// Returns whether `stream` is a partition from before a forced recovery, which [`FeedTask::Maintain`] replaces.
+    /// Returns whether `stream` may be a partition from before a forced recovery or a restore, which is about to be replaced.
     #[inline]
-    pub(crate) fn is_regressed_partition(&self, stream: &StreamRow) -> bool {
-        let mut partitions = self.feeds.iter().flat_map(|state| &state.partitions);
-        stream.stream_id.0 <= self.get_last_regressed_id()
-            && partitions.any(|partition| partition.stream_id == stream.stream_id)
+    pub(crate) fn is_regressed_partition(&self, name: &StreamName, stream: &StreamRow) -> bool {
+        // A restored group knows no feed until it has read the registry.
+        let may_lack_feed = || self.is_active(ClusterVersion::FEEDS) && self.needs_feed_synchronization();
+        stream.stream_id.0 <= self.get_epoch_base()
+            && stream.has_feed_content_type()
+            && stream.check_visibility().is_ok()
+            && name.as_str() != FEED_REGISTRY_NAME
+            && (self.is_feed_row(name, Some(stream)) || may_lack_feed())
     }
 
     /// Passes each task that is due at the wall-clock `time` to `visit`.

@@ -499,3 +499,39 @@ fn emit_one_creation_and_one_deletion_for_a_source_with_a_fork() {
     source.drain_outbox(0);
     assert_eq!(source.list_kinds(), ["Created", "Deleted"]);
 }
+
+#[test]
+fn refuse_reads_of_restored_partition_until_it_is_replaced() {
+    for is_feed_kept in [true, false] {
+        let set = if is_feed_kept { FeedReplica::new(&ALL_KINDS).get_set() } else { FeedSet::default() };
+        let mut restored = FeedReplica {
+            replica: Replica::new(0),
+            serial: FeedSerial(1),
+            max_retention_seconds: u32::MAX,
+            log: Vec::new(),
+        };
+        restored.execute_command(Command::ActivateVersion(ClusterVersion::FEEDS));
+        let descriptor = StreamDescriptor {
+            content_type: FEED_CONTENT_TYPE.into(),
+            expiry: Expiry::Retention,
+            lifecycle: Lifecycle::default(),
+            is_deleted: false,
+            attributes: None,
+            writer_timeout_seconds: None,
+        };
+        let (name, range, descriptor) = (parse_name(PARTITION), Default::default(), descriptor.encode());
+        let run = RunSummary { stream_id: StreamId(1), name, range, receipts: Vec::new(), descriptor };
+        let run = RestoredRun { segment_id: SegmentId(3), run_index: 0, run };
+        restored.execute_command(Command::RestoreRun(Box::new(run)));
+        restored.execute_command(Command::FinishRestore { used_epoch_count: 1 });
+        let request = build_read(PARTITION, ReadStart::Beginning, u32::MAX);
+        assert_eq!(restored.replica.read_page(&request), ReadPlan::Unavailable);
+        restored.execute_group_step(GroupStep::Install { set, epoch: Some(1) });
+        if is_feed_kept {
+            assert_eq!(restored.replica.read_page(&request), ReadPlan::Unavailable);
+            restored.maintain_partition();
+        }
+        // Nothing replaces the partition of a feed that the restore has lost.
+        assert_eq!(restored.read_page(PARTITION).unwrap().info.stream_id > StreamId(1), is_feed_kept);
+    }
+}
