@@ -4,20 +4,32 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tailwater_types::limits::SMALL_BODY_BYTES;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout_at};
 
-/// No listing starts above this. With those that are running, the pages fit the smallest budget of blocked responses.
+/// No further large page is added above this, so that the pages fit the smallest budget of blocked responses.
 const MAX_UNSENT_BYTES: usize = 2 << 20;
 /// Listings stop waiting once no page has ended for this long, because a proxy's connection also has other clients.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The size of one connection's unsent pages, and the time at which they last made progress.
-pub struct UnsentPages(watch::Sender<(usize, Instant)>);
+type Usage = watch::Sender<(usize, Instant)>;
+
+pub struct UnsentPages {
+    usage: Usage,
+    /// Held by the first of the listings that wait for capacity.
+    queue: Mutex<()>,
+}
+
+/// Bytes that count as unsent until this is dropped.
+pub struct PageReservation {
+    byte_count: usize,
+    usage: Usage,
+}
 
 struct TrackedPage {
     bytes: Bytes,
-    pages: UnsentPages,
+    _reservation: PageReservation,
 }
 
 impl AsRef<[u8]> for TrackedPage {
@@ -26,11 +38,11 @@ impl AsRef<[u8]> for TrackedPage {
     }
 }
 
-impl Drop for TrackedPage {
+impl Drop for PageReservation {
     fn drop(&mut self) {
-        let is_pacing = self.pages.find_wait_end().is_some();
-        self.pages.0.send_modify(|(byte_count, progress_time)| {
-            *byte_count -= self.bytes.len();
+        let is_pacing = find_wait_end(&self.usage).is_some();
+        self.usage.send_modify(|(byte_count, progress_time)| {
+            *byte_count -= self.byte_count;
             // A stall lasts until the unread pages are gone, even if later ones are read.
             if is_pacing {
                 *progress_time = Instant::now();
@@ -39,9 +51,30 @@ impl Drop for TrackedPage {
     }
 }
 
+/// Returns the time until which a large page waits without further progress, or `None` if it may be added.
+fn find_wait_end(usage: &Usage) -> Option<Instant> {
+    let (byte_count, progress_time) = *usage.borrow();
+    Some(progress_time + STALL_TIMEOUT).filter(|&end| byte_count > MAX_UNSENT_BYTES && Instant::now() < end)
+}
+
 impl UnsentPages {
     pub fn new() -> Self {
-        Self(watch::Sender::new((0, Instant::now())))
+        Self { usage: watch::Sender::new((0, Instant::now())), queue: Mutex::new(()) }
+    }
+
+    /// Returns whether a page of `byte_count` bytes can be sent without [`Self::wait_for_capacity`].
+    pub fn has_capacity(&self, byte_count: usize) -> bool {
+        byte_count <= SMALL_BODY_BYTES
+            || (find_wait_end(&self.usage).is_none() && self.queue.try_lock().is_ok())
+    }
+
+    /// Callers get their reservations in the order of their calls.
+    pub async fn wait_for_capacity(&self, byte_count: usize) -> PageReservation {
+        let _queue_guard = self.queue.lock().await;
+        while let Some(end) = find_wait_end(&self.usage) {
+            _ = timeout_at(end, self.usage.subscribe().changed()).await;
+        }
+        self.reserve_bytes(byte_count)
     }
 
     /// Returns `bytes`, which count until they are sent or evicted.
@@ -49,26 +82,17 @@ impl UnsentPages {
         if bytes.len() <= SMALL_BODY_BYTES {
             return bytes;
         }
-        self.0.send_if_modified(|(byte_count, progress_time)| {
-            if *byte_count <= MAX_UNSENT_BYTES {
+        Bytes::from_owner(TrackedPage { _reservation: self.reserve_bytes(bytes.len()), bytes })
+    }
+
+    fn reserve_bytes(&self, byte_count: usize) -> PageReservation {
+        self.usage.send_if_modified(|(unsent_bytes, progress_time)| {
+            if *unsent_bytes <= MAX_UNSENT_BYTES {
                 *progress_time = Instant::now();
             }
-            *byte_count += bytes.len();
+            *unsent_bytes += byte_count;
             false
         });
-        Bytes::from_owner(TrackedPage { bytes, pages: Self(self.0.clone()) })
-    }
-
-    /// Returns the time until which a listing waits without further progress, or `None` if it may start.
-    pub fn find_wait_end(&self) -> Option<Instant> {
-        let (byte_count, progress_time) = *self.0.borrow();
-        Some(progress_time + STALL_TIMEOUT)
-            .filter(|&end| byte_count > MAX_UNSENT_BYTES && Instant::now() < end)
-    }
-
-    pub async fn wait_for_capacity(&self) {
-        while let Some(end) = self.find_wait_end() {
-            _ = timeout_at(end, self.0.subscribe().changed()).await;
-        }
+        PageReservation { byte_count, usage: self.usage.clone() }
     }
 }

@@ -147,12 +147,20 @@ async fn acquire_permit(permits: &Semaphore) -> Result<SemaphorePermit<'_>, Rout
 }
 
 pub(super) fn respond_with_json(value: &impl serde::Serialize) -> Response {
+    respond_with_encoded_json(encode_json(value))
+}
+
+pub(super) fn encode_json(value: &impl serde::Serialize) -> Bytes {
     let mut body = serde_json::to_vec(value).expect("the keys are strings");
     body.push(b'\n');
+    body.into()
+}
+
+pub(super) fn respond_with_encoded_json(body: Bytes) -> Response {
     let head = ResponseHead {
         content_type: Some(ByteString::from_static("application/json")),
         cache_policy: Some(CachePolicy::NoStore),
         ..ResponseHead::new(200)
     };
-    Response { head, body: ResponseBody::Complete(body.into()) }
+    Response { head, body: ResponseBody::Complete(body) }
 }

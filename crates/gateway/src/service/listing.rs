@@ -3,16 +3,17 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryFutureExt;
 use tailwater_router::{Listing, NewestStreams, SortError};
 use tailwater_types::{ClientId, ListingOrder, MAX_SORTED_STREAM_COUNT};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::deadline::Deadline;
-use super::extended::{QUEUE_TIMEOUT, respond_with_json};
+use super::extended::{QUEUE_TIMEOUT, encode_json, respond_with_encoded_json};
 use super::fair_semaphore::FairSemaphore;
-use super::{Response, ResponseBody, StreamService};
+use super::{Response, StreamService};
 use crate::client::Client;
 use crate::protocol::extended::ListRequest;
 use crate::protocol::metadata::{ListingBody, describe_entry};
@@ -115,29 +116,38 @@ impl StreamService {
     ) -> Result<Response, Problem> {
         let (client_id, unsent_pages) =
             (client.choose_client_id(request.subject_id), client.get_unsent_pages());
-        let ListRequest { prefix, after, limit, includes_deleted, order, allows_read, .. } = request;
+        let mut page = self.build_listing_page(&request, client_id, deadline).await?;
+        let mut _reservation = None;
+        // Only its execution tells a page's size. A page that must wait is built again, so that it holds no memory.
+        if !unsent_pages.has_capacity(page.len()) {
+            let capacity = unsent_pages.wait_for_capacity(page.len());
+            drop(page);
+            _reservation = Some(timeout_at(deadline.get_queue_end(), capacity).await.map_err(|_| {
+                Problem::new(ErrorCode::Overloaded, "this connection has too many unread pages of listings")
+            })?);
+            page = self.build_listing_page(&request, client_id, deadline).await?;
+        }
+        Ok(respond_with_encoded_json(unsent_pages.track_page(page)))
+    }
+
+    async fn build_listing_page(
+        &self,
+        request: &ListRequest,
+        client_id: ClientId,
+        deadline: Deadline,
+    ) -> Result<Bytes, Problem> {
+        let ListRequest { limit, includes_deleted, order, allows_read, .. } = *request;
+        let (prefix, after) = (request.prefix.clone(), request.after.clone());
         let (queues, partitioning) = (&self.listing_queues, self.router.get_partitioning());
-        let (mut permit, mut page) = loop {
-            unsent_pages.wait_for_capacity().await;
-            let turn = if order == ListingOrder::NewestFirst || partitioning.find_key(&prefix).is_some() {
-                let refuse = || Problem::new(ErrorCode::Overloaded, "too many listings are waiting");
-                (Some(queues.key_listings.acquire_permit(client_id).await.ok_or_else(refuse)?), None)
-            } else {
-                let has_live_traffic = || self.worker.scheduler.has_live_traffic();
-                (
-                    None,
-                    Some(
-                        queues
-                            .start_cluster_page(client_id, partitioning.group_count, has_live_traffic)
-                            .await?,
-                    ),
-                )
-            };
-            // The listings ahead in the queue may have added pages. Waiting with the turn would delay other connections.
-            if unsent_pages.find_wait_end().is_none() {
-                break turn;
-            }
-        };
+        let (mut permit, mut page) = (None, None);
+        if order == ListingOrder::NewestFirst || partitioning.find_key(&prefix).is_some() {
+            let refuse = || Problem::new(ErrorCode::Overloaded, "too many listings are waiting");
+            permit = Some(queues.key_listings.acquire_permit(client_id).await.ok_or_else(refuse)?);
+        } else {
+            let has_live_traffic = || self.worker.scheduler.has_live_traffic();
+            page =
+                Some(queues.start_cluster_page(client_id, partitioning.group_count, has_live_traffic).await?);
+        }
         let (is_cluster_wide, mut cold_permit) = (page.is_some(), None);
         let admit_cold_wait = move || {
             drop(permit.take());
@@ -162,12 +172,7 @@ impl StreamService {
             }
         };
         let streams = streams.iter().map(|stream| describe_entry(stream, allows_read)).collect();
-        let body = ListingBody { streams, next_after: next_after.as_ref(), has_more, includes_deleted };
-        let mut response = respond_with_json(&body);
-        if let ResponseBody::Complete(bytes) = &mut response.body {
-            *bytes = unsent_pages.track_page(std::mem::take(bytes));
-        }
-        Ok(response)
+        Ok(encode_json(&ListingBody { streams, next_after: next_after.as_ref(), has_more, includes_deleted }))
     }
 
     fn describe_sort_error(&self, error: SortError) -> Problem {

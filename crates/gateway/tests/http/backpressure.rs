@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use h2::client::{ResponseFuture, SendRequest};
 use tailwater_gateway::GatewayConfig;
 use tailwater_types::Request;
@@ -344,5 +346,42 @@ fn delay_listings_only_once_for_pages_that_nobody_reads() {
             let response = timeout(max_delay, response).await.unwrap().unwrap();
             assert!(read_text(response.into_body()).await.len() > 900_000);
         }
+    });
+}
+
+/// Reads one page of `responses` per second. Returns their statuses.
+async fn read_pages_slowly(responses: Vec<ResponseFuture>) -> Vec<u16> {
+    let mut responses: FuturesUnordered<_> = responses.into_iter().collect();
+    let mut statuses = Vec::new();
+    while let Some(response) = responses.next().await {
+        let (head, body) = response.unwrap().into_parts();
+        sleep(Duration::from_secs(head.status.is_success().into())).await;
+        let text = read_text(body).await;
+        assert!(text.len() > 900_000 || text.contains("overloaded"), "{text}");
+        statuses.push(head.status.as_u16());
+    }
+    statuses
+}
+
+#[test]
+fn answer_small_listing_while_large_pages_of_its_connection_wait() {
+    run_with_smallest_budgets(async |server| {
+        pause();
+        let mut sender = start_http2(connect_in_memory(&server.gateway), 65_535).await;
+        let _unread_responses = send_listings(&server, &mut sender, 20).await;
+        sleep(Duration::from_secs(1)).await;
+        let request = http::Request::get("http://test/v1/streams?prefix=other:").body(()).unwrap();
+        let response = sender.send_request(request, true).unwrap().0;
+        assert_eq!(timeout(Duration::from_secs(1), response).await.unwrap().unwrap().status(), 200);
+    });
+}
+
+#[test]
+fn refuse_listings_as_overloaded_if_their_connection_reads_too_slowly() {
+    run_with_smallest_budgets(async |server| {
+        pause();
+        let mut sender = start_http2(connect_in_memory(&server.gateway), 65_535).await;
+        let statuses = read_pages_slowly(send_listings(&server, &mut sender, 60).await).await;
+        assert!(statuses.contains(&200) && statuses.contains(&503), "{statuses:?}");
     });
 }
