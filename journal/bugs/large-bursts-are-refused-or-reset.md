@@ -8,6 +8,7 @@ Delaying listings while that budget is full would let one client that does not r
 
 **Fix of the resets** (d57b5299). A connection starts no listing while over 2 MiB of its own large pages are unsent. Once no page has ended for 5 s, its listings stop waiting, because a proxy's connection
 also carries other clients. Of 60 concurrent pages of 1.3 MB, 42 to 44 failed without the fix and none with it, in three runs each. Pages of many connections, or ones that wait for the store, can still evict each other.
+The wait [now follows the execution](slow-listing-reader-delays-other-listings.md).
 
 **Refusals.** These are retryable 503s, in one run each:
 

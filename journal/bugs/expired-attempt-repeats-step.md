@@ -1,0 +1,21 @@
+**Status: open** after nine or more consecutive removed attempts, and otherwise fixed.
+
+# `claimResponse` ran a step twice once its failed attempt had expired
+
+**Found by** an independent tester (a model), on real processes at 170e06f8, without a fault.
+
+**How it showed.** With `ttlSeconds: 5`, attempt 0 failed and attempt 1 wrote for 15 s. An equal request then got a producer for attempt 0, so an approved tool ran again (2 of 2 runs).
+
+**Cause.** The search started at attempt 0, and took a free name as the absence of all later attempts. Nothing renews a failed attempt, so it expires first. Retention and deletion also free its name.
+
+**Fix** (411f8856). The search starts at the last attempt that exists. It reads the next eight names at once, and repeats that after each one found. A read renews the TTL, so concurrent requests find the same attempt.
+
+| Alternative | Why not |
+|---|---|
+| List the attempts | Complete, but without a partition key each step would query every group, within the small share of cluster-wide listings |
+| Lengthen the failed attempt's TTL | It keeps the content for longer than the application asked |
+| Delete the failed attempt and reuse its name | The route's token would need `delete`, and readers of the failure would get 410 |
+
+**Cost.** A request that continues an assistant message takes one more round trip of eight reads, and waits for their groups. A question or regeneration is unchanged.
+
+**Tests.** `a running response stays claimed after its failed attempts are removed` in `claims.test.js` fails without the fix. The one with nine attempts is marked `todo`. The tester's script passes.
