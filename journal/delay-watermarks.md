@@ -38,7 +38,7 @@ A pause also extends the 4 s of earlier waits, up to 25 s from their start. With
 
 ## The end of a process
 
-A link reset of a node that was not delayed counted as the end of its process. That was [wrong in both directions](bugs/timers-trust-missing-evidence.md). Now only a `StopNotice`, or an answer of the next run, ends the wait before its 25 s.
+A link reset of a node that was not delayed counted as the end of its process. That was [wrong in both directions](bugs/timers-trust-missing-evidence.md). Now only a `StopNotice`, or the next run, ends the wait before its 25 s. That run's answers count after 4 s, in which the crashed one's clients retry.
 
 | Rejected evidence, none of it built | Why |
 |---|---|

@@ -27,6 +27,8 @@ const RECOVERY_DURATION: Duration = Duration::from_secs(5).saturating_add(MAX_RE
 /// It also ends this long after that sign, when the node's routers have timed out the requests of that time. A node that
 /// has answered no probe of this time counts as cut off, and holds no timer until it answers again.
 pub(crate) const PROBING_TIMEOUT: Duration = Duration::from_secs(25);
+/// The clients of a crashed process get this long for their retries, from the first answer of the next one.
+const RESTART_GRACE_PERIOD: Duration = Duration::from_secs(4);
 /// Probes continue for this long after an expiry by retention, which exceeds the interval of the expiry job.
 const RETENTION_PROBING_DURATION: Duration = Duration::from_mins(1);
 
@@ -41,7 +43,9 @@ struct WorkerProgress {
 struct ProbedNode {
     /// The last sign of a congestion that has not ended.
     congested_at: Option<Duration>,
-    /// An answer to an earlier probe may follow lost reports.
+    /// The run of the last answer, unless it has announced its stop.
+    run_id: Option<RunId>,
+    /// An answer to an earlier probe may follow lost reports or requests.
     min_probe_time: Duration,
     next_probe_at: Duration,
     /// Indexed by the node's worker. Never empty.
@@ -53,6 +57,7 @@ impl ProbedNode {
         let progress = WorkerProgress { probe_time: contact_time, unnamed_wait: Duration::ZERO };
         Self {
             congested_at: None,
+            run_id: None,
             min_probe_time: Duration::ZERO,
             next_probe_at: Duration::ZERO,
             workers: [progress].into_iter().collect(),
@@ -110,12 +115,13 @@ impl DelayWatermarks {
 
     pub(crate) fn record_link_reset(&mut self, node: NodeId, now: Duration) {
         if let Some(state) = self.nodes.get_mut(&node) {
-            state.min_probe_time = now + MAX_REPORT_WAIT;
+            state.min_probe_time = state.min_probe_time.max(now + MAX_REPORT_WAIT);
         }
     }
 
     pub(crate) fn record_stop(&mut self, node: NodeId, run_id: RunId) {
         self.stopped_runs.insert(node, Some(run_id));
+        self.nodes.entry(node).and_modify(|state| state.run_id = None);
     }
 
     /// Records a message from the run `run_id` of `node`.
@@ -238,6 +244,13 @@ impl Context {
     pub(crate) fn receive_delay_probe_answer(&mut self, sender: NodeId, answer: DelayProbeAnswer) {
         answer.run_id.inspect(|&run_id| self.delay_watermarks.record_run(sender, run_id));
         let Some(state) = self.delay_watermarks.nodes.get_mut(&sender) else { return };
+        // An answer proves nothing about the requests that an earlier run held.
+        if let Some(run_id) = answer.run_id
+            && !self.delay_watermarks.stopped_runs.contains_key(&sender)
+            && state.run_id.replace(run_id).is_some_and(|previous_id| previous_id != run_id)
+        {
+            state.min_probe_time = self.now + RESTART_GRACE_PERIOD;
+        }
         let probe_time = Duration::from_millis(answer.probe.time_ms);
         if answer.probe.run_id != self.config.run_id || probe_time < state.min_probe_time {
             return;

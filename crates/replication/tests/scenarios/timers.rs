@@ -609,6 +609,21 @@ fn await_no_run_that_has_announced_its_stop() {
 }
 
 #[test]
+fn await_retries_of_the_clients_of_a_hung_node_after_its_restart() {
+    let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
+    cluster.advance_time(TIMEOUT - Duration::from_secs(1));
+    cluster.isolate_node(3);
+    cluster.advance_time(Duration::from_secs(10));
+    cluster.restart_node(3);
+    cluster.heal_network();
+    cluster.activate_newest_version();
+    cluster.advance_time(Duration::from_secs(3));
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout));
+    cluster.advance_time(Duration::from_secs(2));
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout));
+}
+
+#[test]
 fn await_stalled_worker_of_own_node() {
     // The second worker of node 1 never answers.
     let mut cluster = TestCluster::create_with(&NODES, |config| {
