@@ -623,6 +623,20 @@ fn await_retries_of_the_clients_of_a_hung_node_after_its_restart() {
     assert!(has_fired(&mut cluster, Timer::WriterTimeout));
 }
 
+/// Expected to fail. See "Limits" in journal/bugs/timers-trust-missing-evidence.md.
+#[test]
+#[should_panic(expected = "the timer has fired")]
+fn await_unheard_run_that_follows_a_clean_stop() {
+    let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
+    cluster.advance_time(TIMEOUT - Duration::from_secs(2));
+    let run_id = cluster[3].last_heartbeat.unwrap().run_id;
+    cluster.send_message(3, 1, Message::StopNotice(tailwater_types::StopNotice { run_id }));
+    cluster.isolate_node(3);
+    cluster.restart_node(3);
+    cluster.advance_time(Duration::from_secs(10));
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "the timer has fired");
+}
+
 #[test]
 fn await_stalled_worker_of_own_node() {
     // The second worker of node 1 never answers.
