@@ -10,7 +10,7 @@ healthy nodes had erased all their replicas, without any command.
 **Cause.** A replica yields to any later epoch, and nothing checked that this cluster had had that recovery. The [check of recovery IDs](restored-bucket-reuses-epoch.md) compared only the epochs that both sides knew.
 
 **Fix** (2c4dedcd). A directory with a recovery's ID starts only if the bucket or a running peer has that ID. If the bucket and all running peers lack it, the node exits. Without a running peer it waits, because the original
-nodes may start later. The status and `/readyz` name that wait, which the same tester had found to have no remedy.
+nodes may start later. The status and `/readyz` name that wait, which the same tester had found to have [no remedy](status-lacks-remedy-after-recovery.md).
 
 **Cost.** If the bucket is rolled back to before a recovery and all nodes restart, they need `cluster resume`. A node also exits in that state if its only running peers were down throughout the recovery.
 

@@ -1,6 +1,6 @@
-**Status: open** after nine or more consecutive removed attempts, and otherwise fixed.
-
 # `claimResponse` ran a step twice once its failed attempt had expired
+
+**Status: open** after nine or more consecutive removed attempts, and otherwise fixed.
 
 **Found by** an independent tester (a model), on real processes at 170e06f8, without a fault.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), on real processes at 4bf68e1a.
 
-**How it showed.** Node 2 was at its disk limit, and node 3 returned with an empty disk or far behind. The group committed no upload in 90 s, and after a restart of its leader 62 of 72 reads got 503.
+**How it showed.** Node 2 was at its disk limit, and node 3 returned [with an empty disk](full-follower-counts-on-empty-replica.md) or far behind. The group committed no upload in 90 s, and after a restart of its leader 62 of 72 reads got 503.
 It recovered once node 3 was killed.
 
 **Cause.** A full follower drops entries while the other voters form a quorum. Node 3's heartbeat excluded only groups whose local membership had it as an unverified voter. An empty replica has no membership,

@@ -18,4 +18,4 @@
 **Cost.** After a crash without a restart, timers are up to 25 s late. So are those of a leader that starts while another node is down. A worker's pause of 300 ms makes all timers late by that plus 4 s.
 A worker's turn has one more comparison, which was not benchmarked.
 
-**Limits.** A refusal in the last 100 ms of a process, or one without names, is still forgotten with it. After a clean stop, the next process holds no timer until its peers hear from its workers, although it already refuses or holds requests.
+**Limits.** A refusal in the last 100 ms of a process, or one without names, is still forgotten with it. After a clean stop, the next process [holds no timer while it starts](timers-fire-behind-starting-node.md).
