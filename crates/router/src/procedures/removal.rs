@@ -3,11 +3,11 @@
 use futures::future::try_join_all;
 use rustc_hash::FxHashSet;
 use tailwater_types::{
-    Answer, ForkOutcome, ForkStep, GroupId, Incarnation, Outcome, PinRelease, Query, StreamError, StreamId,
-    StreamName, Visibility,
+    Answer, ForkOutcome, ForkStep, GroupId, Incarnation, Outcome, PinRelease, Query, SourceState,
+    StreamError, StreamId, StreamName, Visibility,
 };
 
-use super::{ProcedureError, Result};
+use super::{FromAnswer, ProcedureError, Result};
 use crate::RouterHandle;
 use crate::config::Millis;
 
@@ -70,9 +70,11 @@ impl RouterHandle {
     /// which another call's raise serves it too. The raises of all groups are then that far apart, or simultaneous.
     pub(super) async fn fence_late_pins(&self, release: &PinRelease, delay: Millis) -> Result<()> {
         let Incarnation { name, stream_id } = &release.source;
-        let read_fence = async || match self.describe_source(name, Some(*stream_id)).await {
-            Err(ProcedureError::Rejected(_)) => Ok(None),
-            result => result.map(|source| Some(source.pin_fence)),
+        let group = self.find_group(name).ok_or(crate::RouteError::Unknown)?;
+        let read_fence = async || -> Result<Option<u64>> {
+            let submit = || self.submit_query(group, Query::DescribeSource(name.clone()));
+            let source = Option::<SourceState>::from_answer(self.retry_while_overloaded(submit).await?)?;
+            Ok(source.filter(|source| source.info.stream_id == *stream_id).map(|source| source.pin_fence))
         };
         if delay > 0
             && let Some(first_fence) = read_fence().await?

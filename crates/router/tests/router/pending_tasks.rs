@@ -196,3 +196,35 @@ fn share_one_raise_of_the_fence_among_aborted_forks() {
     let raise_times = release_aborted_forks(60, false);
     assert!(raise_times.windows(2).all(|times| times[1] - times[0] >= 2_000), "{raise_times:?}");
 }
+
+/// A failed release makes the next pass repeat all later ones, which then overload the group again.
+#[test]
+fn repeat_a_refused_read_of_the_pin_fence_within_its_pass() {
+    let (mut harness, mut runner) = (Harness::new(), PendingTaskRunner::default());
+    let [source, fork] =
+        ["source", "fork"].map(|name| Incarnation { name: build_name(name), stream_id: StreamId(1) });
+    let release = PinRelease { source, fork, raises_fence: true };
+    let (mut pass_count, mut fence_read_count) = (0, 0);
+    for time_ms in (0..900).step_by(20) {
+        runner.handle_tick(Duration::from_millis(time_ms), &harness.router, || vec![GROUP]);
+        runner.poll_releases(&mut Context::from_waker(Waker::noop()));
+        for sent in harness.take_requests() {
+            let Request::Query(query) = &sent.request else { panic!("unexpected {:?}", sent.request) };
+            let answer = match **query {
+                Query::ListReleases => {
+                    pass_count += 1;
+                    Answer::Releases(vec![(0, release.clone())])
+                }
+                Query::DescribeSource(_) => {
+                    fence_read_count += 1;
+                    harness.send_reply(&sent, Reply::Refused(Unavailability::GroupOverloaded));
+                    continue;
+                }
+                _ => Answer::PendingTasks(PendingTasks { has_releases: true, timers: Vec::new() }),
+            };
+            harness.send_reply(&sent, Reply::Answer(Box::new(answer)));
+        }
+        harness.advance_time(20);
+    }
+    assert!(pass_count == 1 && fence_read_count > 1, "{fence_read_count} reads in {pass_count} passes");
+}
