@@ -356,6 +356,16 @@ fn restore_many_small_objects_from_a_slow_store() {
     assert_seeds_pass("small-object-restore", 0..2);
 }
 
+/// Expected to fail. See journal/bugs/sequential-restore-outlasts-check.md.
+#[test]
+#[should_panic(expected = "[recovery]")]
+fn restore_small_objects_in_time_with_memory_for_one() {
+    for seed in 0..2 {
+        let report = run_seed(find_scenario("sequential-restore").unwrap(), seed);
+        assert_eq!(report.violation.map(|violation| violation.to_string()), None);
+    }
+}
+
 #[test]
 fn end_the_ownership_probe_of_a_coordinator_with_its_term() {
     assert_seeds_pass("reelected-coordinator", 0..8);

@@ -66,7 +66,7 @@ pub(super) async fn run_restore() {
 }
 
 /// A group has more objects than a slow store can copy one at a time within [`RECOVERY_TIMEOUT`].
-pub(super) async fn run_small_object_restore() {
+pub(super) async fn run_small_object_restore(compaction_bytes: Option<usize>) {
     const OBJECT_COUNT: usize = 400;
     let mut settings = Settings {
         group_count: 1,
@@ -74,6 +74,10 @@ pub(super) async fn run_small_object_restore() {
         ..Settings::create_production_like()
     };
     settings.node.flush_interval = Duration::from_millis(500);
+    if let Some(compaction_bytes) = compaction_bytes {
+        settings.node.tuning.budgets =
+            Some(tailwater_node::Budgets { compaction_bytes, ..settings.node.get_budgets() });
+    }
     let source = Cluster::bootstrap(settings).await;
     let (client, stream) = (Client::new(&source), source.add_stream(Expiry::Retention, false));
     for _ in 0..OBJECT_COUNT {

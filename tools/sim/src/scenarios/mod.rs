@@ -140,7 +140,14 @@ pub const SCENARIOS: &[Scenario] = &[
         name: "archive-bounded-restore",
         run: || archive::lifecycle::run_bounded_restore().boxed_local(),
     },
-    Scenario { name: "small-object-restore", run: || lifecycle::run_small_object_restore().boxed_local() },
+    Scenario {
+        name: "small-object-restore",
+        run: || lifecycle::run_small_object_restore(None).boxed_local(),
+    },
+    Scenario {
+        name: "sequential-restore",
+        run: || lifecycle::run_small_object_restore(Some(100)).boxed_local(),
+    },
     Scenario { name: "archive-barriers", run: || run_with_archive(swarm::run_barriers()) },
     Scenario { name: "archive-forks", run: || run_with_archive(forks::run_forks()) },
     Scenario { name: "archive-metadata", run: || run_with_archive(metadata::run_metadata()) },
