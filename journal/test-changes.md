@@ -1252,7 +1252,7 @@ A developer (a model) who wrote none of the weaker changes above went through th
 
 ### Verdicts on the new changes
 
-The verdicts are from an independent tester (a model), who wrote none of these changes. They cover 9521f151 to bc975d0d, and rest on the code, unless they mention a run. Tests that were only added are omitted, and so are changes of a call's arguments.
+The verdicts are from an independent tester (a model), who wrote none of these changes. They cover 9521f151 to 17945e02, and rest on the code, unless they mention a run. Tests that were only added are omitted, and so are changes of a call's arguments.
 
 | Commit | Test | Change | Verdict |
 |---|---|---|---|
@@ -1289,7 +1289,7 @@ The verdicts are from an independent tester (a model), who wrote none of these c
 | 7fe2735f | The promise check | It provokes each refusal that its schedule has not, in up to four attempts | As strict about the promises, since all earlier faults remain. It no longer fails if the scheduled overload refuses nothing |
 | 7b89b44f, a4c0ef81 | `accept_moderate_write_...` and `bound_uncommitted_moderate_writes` | The first passed, and is an expected failure again. The second's bounds follow the reverted fix | As strict as at the start. The bug is open again |
 | 4ba06035 | `await_silent_node_until_the_timeout_...` | After an immediate link reset, timers wait 24 s instead of none | A correction for safety: a reset does not prove that a process has ended. **Weaker for lateness,** because the old form also showed punctual timers after a crash |
-| 5c6770c7, 880c6234 | Setup functions | Split, or given a parameter | As strict |
+| 5c6770c7, 880c6234, 4820e57f | Setup functions | Split, or given a parameter | As strict |
 | 31dd6a7a | `status_omits_remedies.py` | Deleted, although it would still fail. A process test checks the printed status | A correction: the promise concerns what `cluster status` prints, and the new test requires three remedies instead of any. **It is weaker for the JSON,** whose `remedies` still lacks them, with no test |
 | 5fe89686, 9834e75b, 5be8381d, 292bc2d9, 3047522a, 31dd6a7a | 24 other slow scripts and `slow_node_keeps_leaders.py` | Deleted after their fixes | **Weaker on real processes,** where these cases no longer run, although only the last ran in CI. Two of the four about disks had also passed without their fixes, so their passing shows nothing |
 
@@ -1306,3 +1306,4 @@ The verdicts are from an independent tester (a model), who wrote none of these c
 | ebb400ce | `backups.md` | Never return a drill's disk to the original | Weaker in its words: it names a loss that only running voters can prevent |
 | 838b6560 | `producers.md` | Two more cases in which a cancelled Python producer counts as running | **Weaker,** for an [open bug](bugs/wait-for-hides-cancelled-task.md) with an expected failure. Stronger for closures |
 | 9cf0b93f | `ai-sdk.md` | An approval survives a reload, for 60 s | Stronger |
+| After ebb400ce | `tiering.md`, `upgrades.md`, `ai-sdk.md`, `http-api.md` | Timers do not wait for a node that starts after a clean stop, nor for a paused worker below version 9. A claim can end after eight lost attempts. A large listing page can get 503 | Weaker in their words. Each states a limit of one of these fixes |

@@ -1,6 +1,6 @@
 # A restore that copies one object at a time outlasts the simulator's final check
 
-**Status: open,** a delay only. **Found by** an independent tester (a model), in two of 600 seeds of scenarios with feeds. Both fail with "group 0 has no leader", because that group is still being restored.
+**Status: open,** a delay only. **Found by** an independent tester (a model), in two of 300 seeds of `feeds` and `archive-feeds`. Both fail with "group 0 has no leader", because that group is still being restored.
 
 | Seed | Source's objects in the group | Store | When the check ends |
 |---|---|---|---|
