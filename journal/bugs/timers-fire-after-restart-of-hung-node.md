@@ -6,6 +6,6 @@
 
 **Fix** (b1e531f8). Unless the previous run has announced its stop, the answers of a new one count only after 4 s.
 
-**Cost.** Timers wait 4 s longer after a crash and a restart, within the same 25 s.
+**Cost.** Timers wait 4 s longer after a crash and a restart, within the same 25 s. After a hang of over 21 s, clients therefore get less than 4 s.
 
 **Test.** `await_retries_of_the_clients_of_a_hung_node_after_its_restart` in `crates/replication`.
