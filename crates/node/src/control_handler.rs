@@ -11,6 +11,7 @@ use crate::Node;
 use crate::cluster_status::StatusReport;
 use crate::control::ControlRequest;
 use crate::forced_recovery::RecoveryResponse;
+use crate::ownership::ServingPermit;
 use crate::worker_request::WorkerRequest;
 
 /// Below the timeout of a control call.
@@ -142,7 +143,11 @@ impl Node {
             }
             ControlRequest::ListTermReports { cluster_id, node } => {
                 let build_request = |sender| WorkerRequest::ListTermReports(node, sender);
-                codec::encode(&match find_running(cluster_id) {
+                // A superseded copy of the cluster has leaders too.
+                let permit = joined.as_ref().map(|joined| joined.ownership.get_serving_permit());
+                codec::encode(&match find_running(cluster_id)
+                    .filter(|_| permit == Some(ServingPermit::Granted))
+                {
                     Some(_) => local.workers.call_all(build_request).await.concat(),
                     None => Vec::new(),
                 })

@@ -37,7 +37,8 @@ pub enum NodeError {
     /// The directory and the running peers have continued in different copies of the cluster.
     #[error(
         "the log of group {0} in this data directory conflicts with that of its running quorum, so they have run in \
-         different copies of the cluster, as in a drill; if those peers are the original, start this node on an empty directory"
+         different copies of the cluster, as in a drill; stop this node, and only if those peers are the original, \
+         start it on an empty directory"
     )]
     ForkedLog(GroupId),
     /// The cluster has continued from a backup that precedes a recovery of this directory.
@@ -54,7 +55,8 @@ pub enum NodeError {
     /// This directory has a recovery that the cluster has not had.
     #[error(
         "this data directory is from a run of `cluster recover` with epoch {epoch} that neither the bucket nor the running \
-         nodes know, as after a test of a backup; check object_store.*, or start this node on an empty directory"
+         nodes know; check object_store.*. If the bucket was rolled back, keep this directory: stop the other nodes, start \
+         this one, and run `tailwater cluster resume`. If it is from the test of a backup, start this node on an empty directory"
     )]
     ForeignRecovery {
         /// The epoch of that recovery.

@@ -5,30 +5,34 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::StreamExt;
+use parking_lot::Mutex;
 use tailwater_raft::TermReport;
 use tailwater_replication::RecoveredGroup;
 use tailwater_types::GroupId;
 use tokio::time::sleep;
 
+use crate::NodeError;
+use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
 use crate::duplicates::STARTUP_CALL_TIMEOUT;
-use crate::{JoinedNode, NodeError};
+use crate::local_node::LocalNode;
 
 /// The running peers' reports on each group of this node.
-pub(crate) type TermReports = BTreeMap<GroupId, Vec<TermReport>>;
+#[derive(Default)]
+pub(crate) struct TermReports(Mutex<BTreeMap<GroupId, Vec<TermReport>>>);
 
-impl JoinedNode {
+impl TermReports {
     /// Saves the reports that arrive within [`STARTUP_CALL_TIMEOUT`], for [`Self::require_unforked_logs`].
-    pub(crate) async fn collect_term_reports(&self) {
+    pub(crate) async fn collect_reports(&self, local: &LocalNode, cluster: &ClusterView) {
         // The cached map has the addresses of the copy in which the directory has last run.
-        let mut addresses = BTreeSet::from_iter(self.cluster.list_observer_addresses());
-        addresses.extend(self.node.config.seeds.iter().cloned());
+        let mut addresses = BTreeSet::from_iter(cluster.list_observer_addresses());
+        addresses.extend(local.config.seeds.iter().cloned());
         let addresses = Vec::from_iter(addresses);
-        let (cluster_id, node) = (self.cluster.descriptor.cluster_id, self.node.config.node_id);
+        let (cluster_id, node) = (cluster.descriptor.cluster_id, local.config.node_id);
         let request = ControlRequest::ListTermReports { cluster_id, node };
-        let answers = self.node.stream_calls::<Vec<(GroupId, TermReport)>>(&addresses, &request);
+        let answers = local.stream_calls::<Vec<(GroupId, TermReport)>>(&addresses, &request);
         let answers: Vec<_> = answers.take_until(sleep(STARTUP_CALL_TIMEOUT)).collect().await;
-        let mut reports = self.term_reports.lock();
+        let mut reports = self.0.lock();
         for (group, report) in answers.into_iter().filter_map(|(_, answer)| answer.ok()).flatten() {
             reports.entry(group).or_default().push(report);
         }
@@ -36,7 +40,7 @@ impl JoinedNode {
 
     /// Fails if the saved reports prove that one of `groups` is forked.
     pub(crate) fn require_unforked_logs(&self, groups: &[RecoveredGroup]) -> Result<(), NodeError> {
-        let reports = std::mem::take(&mut *self.term_reports.lock());
+        let reports = std::mem::take(&mut *self.0.lock());
         let is_forked = |recovered: &&RecoveredGroup| {
             reports.get(&recovered.group).is_some_and(|reports| recovered.is_forked_from(reports))
         };

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::Mutex;
 use tailwater_placement::ClusterDescriptor;
 
 use crate::clean_stop::StopClaims;
@@ -39,7 +38,7 @@ pub struct JoinedNode {
     /// Whether the object store is a directory, and so may use the node's disk. Set by the startup checks.
     pub(crate) is_store_local: AtomicBool,
     /// Set by the startup checks, and taken by the recovery.
-    pub(crate) term_reports: Mutex<TermReports>,
+    pub(crate) term_reports: TermReports,
 }
 
 impl JoinedNode {
@@ -58,7 +57,7 @@ impl JoinedNode {
             status_collector: StatusCollector::new(node, &cluster, &ownership),
             trust_requester: TrustRequester::new(node, &cluster, &position_records),
             is_store_local: AtomicBool::new(false),
-            term_reports: Mutex::default(),
+            term_reports: TermReports::default(),
             binding,
             fingerprints,
             ownership,
@@ -96,7 +95,11 @@ impl JoinedNode {
     ) -> Result<StopClaim, NodeError> {
         let is_store_local = url.is_empty() || url.to_ascii_lowercase().starts_with("file:");
         self.is_store_local.store(is_store_local, Ordering::Relaxed);
-        futures::join!(self.duplicate_detector.wait_for_exclusive_id(), self.collect_term_reports()).0?;
+        futures::join!(
+            self.duplicate_detector.wait_for_exclusive_id(),
+            self.term_reports.collect_reports(&self.node, &self.cluster)
+        )
+        .0?;
         self.binding.wait_for_cluster_store(url, endpoint).await?;
         self.recovery_records.verify_recovery_ids(|| self.stop_claims.is_resumed()).await?;
         let environment = &self.node.environment;

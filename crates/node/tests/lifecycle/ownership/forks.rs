@@ -70,3 +70,48 @@ fn refuse_disk_of_drill_that_starts_before_its_peers() {
         assert_streams_are_readable(&processes[0]).await;
     });
 }
+
+/// See journal/bugs/restart-loop-defeats-fork-refusal.md.
+#[test]
+#[should_panic(expected = "the refused disk has started")]
+fn keep_refusing_disk_of_drill_while_peer_is_paused() {
+    run_test(async |mut launcher| {
+        let (_, _processes, disk) = run_drill(&mut launcher, true).await;
+        // The disk must not reach the others' logs.
+        launcher.add_faults(|faults| faults.cut_links.extend([(2, 1), (2, 3), (1, 2), (3, 2)]));
+        for is_peer_paused in [false, true] {
+            launcher.add_faults(|faults| faults.hung_control_nodes.extend(is_peer_paused.then_some(1)));
+            let mut process = launcher.start_node(2, &disk).unwrap();
+            let is_refused = timeout(Duration::from_secs(10), &mut process.task).await.is_ok();
+            assert!(is_refused || is_peer_paused);
+            assert!(is_refused, "the refused disk has started");
+        }
+    });
+}
+
+#[test]
+fn start_latest_disk_beside_superseded_snapshots() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
+        let snapshots = snapshot_machines(&machines);
+        processes.swap(1, 2);
+        // Each reboot raises the node's generation, as does the election among the snapshots.
+        for seed in 0..3 {
+            processes.pop();
+            machines[1].reboot(seed);
+            processes.push(launcher.start_node(2, &machines[1]).unwrap());
+            wait_until(async || processes[2].is_ready().await).await;
+            sleep(Duration::from_secs(2)).await;
+        }
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(Duration::from_secs(35)).await;
+        drop(processes);
+        let mut processes = launcher.start_nodes(&snapshots);
+        sleep(Duration::from_secs(15)).await;
+        processes.remove(1);
+        sleep(Duration::from_secs(3)).await;
+        let mut process = launcher.start_node(2, &machines[1]).unwrap();
+        let result = timeout(Duration::from_secs(10), &mut process.task).await;
+        assert!(result.is_err(), "the node has exited with {result:?}");
+    });
+}
