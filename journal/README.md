@@ -146,6 +146,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [The peak with routed clients](peak-with-routing.md) | Five minutes beside release 0.1, thirty with faults, and other cluster sizes |
 | [The peak with faults](peak-with-faults.md) | Thirty minutes on 48 small machines: a collapse, its three causes, and a second run |
 | [The peak of release 0.4](peak-of-release-0.4.md) | Where the time goes after peers take turns, restarts and single requests beside 0.3, and the missed goals |
+| [The peak with faults, in release 0.4](peak-with-faults-of-release-0.4.md) | Thirty minutes on 48 machines, with whole zones restarting |
 | [Time profile](time-profile.md) | Where the time goes at the peak of release 0.3, in a rolling restart, and with single requests |
 | [Three small nodes](small-cluster-runs.md) | Every run of the small cluster, with its target |
 | [Comparison with peers](comparison-with-peers.md) | Tailwater, NATS JetStream, Valkey, Ursula and Electric's server on the same machine |
