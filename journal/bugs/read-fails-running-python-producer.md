@@ -1,5 +1,3 @@
-**Status: open** for an idle producer without a `with` block, and otherwise fixed.
-
 # A read failed a running Python producer after one of its callers was cancelled
 
 **Found by** an independent tester (a model), with real processes.
@@ -18,13 +16,18 @@
 | A read waits, but only 1 s for a producer that is not in use | Chosen |
 
 **Fix.** A read waits for the values that were unacknowledged at the last cancellation before it. It sends the barrier if the producer has failed, if its event loop has stopped, or
-after 1 s if it has neither a `with` block nor a waiting call. `fence_appends` does not wait. A new producer does not wait for one that has no incarnation yet, because two
+after 1 s if the producer is not in use. `fence_appends` does not wait. A new producer does not wait for one that has no incarnation yet, because two
 of those would wait for each other.
 
-**Cost.** Such a read takes at least 50 ms, the polling interval. If the producer is in use and its append stalls, the read fails at its own retry timeout. An idle producer
-without a block looks like a dropped one, and a read still fails it if its cancelled append takes over 1 s.
+At first only a `with` block or a waiting call counted as use, so a read still failed an idle producer whose cancelled append took over 1 s. Now a task counts too if it has passed a value,
+and has neither ended nor been cancelled since. That was first rejected, because on Python 3.11 `wait_for` would make every caller such a task. The producer now
+[knows that caller](wait-for-hides-cancelled-task.md), and counts the cancellation for it too.
 
-A producer could also count as in use while another task that has passed it a value is alive. That was not built. On Python 3.11 `wait_for` makes every caller such a task, so a program that
-gives up on a stalled append would again wait for the retry timeout. A complete fix must resume the producer after the barrier unless a successor has continued, as Rust does.
+**Cost.** Such a read takes at least 50 ms, the polling interval. If the producer is in use and its append stalls, the read fails at its own retry timeout. That includes a task that passes
+values itself, and then gives up on a call in another task, as under `gather`. It must call `fence_appends` to read at once.
 
-**Tests.** `test_read_does_not_fail_idle_producer_of_another_task` is expected to fail. The others are `test_read_waits_for_cancelled_append`, `test_read_never_excludes_producer_in_use` and `test_read_excludes_append_of_stopped_event_loop` in `test_cancellation.py`.
+If every task that has passed a value is cancelled or has ended, the producer looks like a dropped one, and the manual counts it as cancelled. Resuming it after the barrier, as Rust does, was
+not built: a program that reads, resumes and then continues from the read would store a value twice.
+
+**Tests.** `test_read_does_not_fail_idle_producer_of_another_task` fails without the second fix. The others are `test_read_excludes_value_after_timeout_of_only_caller`, `test_read_waits_for_cancelled_append`,
+`test_read_never_excludes_producer_in_use` and `test_read_excludes_append_of_stopped_event_loop` in `test_cancellation.py`.

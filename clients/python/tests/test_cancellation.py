@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import sys
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import closing, nullcontext, suppress
 
@@ -156,7 +155,6 @@ async def test_read_never_excludes_producer_in_use(
     assert await read_text(handles[1]) == "cancelled"
 
 
-@pytest.mark.xfail(reason="see journal/bugs/read-fails-running-python-producer.md", strict=True)
 async def test_read_does_not_fail_idle_producer_of_another_task(
     handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -172,6 +170,37 @@ async def test_read_does_not_fail_idle_producer_of_another_task(
     await read
     await producer.append(" later")
     assert await read_text(handles[1]) == "first cancelled later"
+
+
+async def append_with_timeout(producer: AsyncProducer[str | bytes]) -> None:
+    async with asyncio.timeout(0.1):
+        await producer.append("cancelled")
+
+
+async def append_with_wait_for(producer: AsyncProducer[str | bytes]) -> None:
+    await asyncio.wait_for(producer.append("cancelled"), 0.1)
+
+
+async def flush_with_wait_for(producer: AsyncProducer[str | bytes]) -> None:
+    await producer.submit("cancelled")
+    await asyncio.wait_for(producer.flush(), 0.1)
+
+
+@pytest.mark.parametrize("append_value", [append_with_timeout, append_with_wait_for, flush_with_wait_for])
+async def test_read_excludes_value_after_timeout_of_only_caller(
+    handles: tuple[AsyncStream, AsyncStream],
+    transport: GatedTransport,
+    append_value: Callable[[AsyncProducer[str | bytes]], Awaitable[None]],
+) -> None:
+    producer = handles[0].create_producer()
+    transport.is_delayed = lambda request: request.content == b"cancelled"
+    await producer.append("first")
+    with pytest.raises(TimeoutError):
+        await append_value(producer)
+    assert await read_text(handles[1]) == "first"
+    transport.release.set()
+    with pytest.raises(TailwaterError, match="producer_cancelled"):
+        await producer.flush()
 
 
 @pytest.mark.parametrize("is_bound", [True, False])
@@ -536,23 +565,45 @@ async def test_fence_excludes_append_after_each_kind_of_cancellation(
         await producer.flush()
 
 
-@pytest.mark.xfail(
-    sys.version_info < (3, 12), reason="see journal/bugs/wait-for-hides-cancelled-task.md", strict=True
-)
+async def submit_through_wait_for(producer: AsyncProducer[str | bytes], depth: int) -> None:
+    call = submit_through_wait_for(producer, depth - 1) if depth > 1 else producer.submit("submitted")
+    await asyncio.wait_for(call, 300)
+
+
+@pytest.mark.parametrize("exclude_values", [read_text, AsyncStream.fence_appends])
+@pytest.mark.parametrize("depth", [1, 3])
 async def test_fence_excludes_value_submitted_through_wait_for(
-    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport
+    handles: tuple[AsyncStream, AsyncStream],
+    transport: GatedTransport,
+    depth: int,
+    exclude_values: Callable[[AsyncStream], Awaitable[str]],
 ) -> None:
     producer, submission = handles[0].create_producer(), asyncio.Event()
 
     async def submit_and_sleep() -> None:
-        await asyncio.wait_for(producer.submit("submitted"), 300)
+        await submit_through_wait_for(producer, depth)
         await transport.arrival.wait()
         submission.set()
         await asyncio.Event().wait()
 
     await cancel_with_task(submit_and_sleep(), submission)
-    await handles[1].fence_appends()
+    await exclude_values(handles[1])
     transport.release.set()
     with suppress(TailwaterError):
         await producer.flush()
     assert await read_text(handles[1]) == ""
+
+
+async def test_running_producer_adopts_barrier_after_wait_for_and_unrelated_timeout(
+    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport
+) -> None:
+    producer = handles[0].create_producer()
+    await submit_through_wait_for(producer, 1)
+    await transport.arrival.wait()
+    with suppress(TimeoutError):
+        async with asyncio.timeout(0):
+            await asyncio.Event().wait()
+    await handles[1].fence_appends()
+    transport.release.set()
+    await producer.flush()
+    assert await read_text(handles[1]) == "submitted"

@@ -31,6 +31,7 @@ from ._barriers import (
     start_barrier,
 )
 from ._batcher import Append, AppendHead, Batcher
+from ._callers import CallerTasks
 from ._connection import Connection
 from ._encoding import Encoder
 from ._errors import ResponseError, TailwaterError
@@ -139,9 +140,7 @@ class AsyncProducer(Generic[T]):
         self._submitted_count = 0
         self._next_yield_time = 0.0
         self._loop: asyncio.AbstractEventLoop | None = None
-        # The task that has passed the last value, and its number of cancellations at that time.
-        self._last_task: asyncio.Task[object] | None = None
-        self._last_cancellation_count = 0
+        self._callers = CallerTasks()
         self._stream_producers = register_producer(get_stored_name(connection.name), self)
         # The stream may be replaced before the first value. Without a running loop, the first request binds.
         with suppress(RuntimeError):
@@ -353,8 +352,7 @@ class AsyncProducer(Generic[T]):
                 self._gap_error = TailwaterError("previous_value_refused", detail)
             raise
         self._enqueue_bytes(data)
-        self._last_task = task = asyncio.current_task()
-        self._last_cancellation_count = task.cancelling() if task else 0
+        self._callers.record_value()
 
     def _enqueue_bytes(self, data: bytes) -> None:
         appends = self._appends
@@ -446,12 +444,13 @@ class AsyncProducer(Generic[T]):
         try:
             await operation
         except asyncio.CancelledError:
+            self._callers.record_cancelled_call()
             self._record_cancellation()
             raise
 
     def _detect_cancellation(self) -> None:
         """The task of the last value may have been cancelled while it was awaiting something else."""
-        if self._last_task and self._last_task.cancelling() > self._last_cancellation_count:
+        if self._callers.detect_cancellation():
             self._record_cancellation()
 
     def _may_store_more(self) -> bool:
@@ -495,8 +494,8 @@ class AsyncProducer(Generic[T]):
         call_after_propagation(self._loop, check_cancellation)
 
     def _is_in_use(self) -> bool:
-        """Whether a `with` block is open, or a call waits for an acknowledgement."""
-        if self._renewer or self._closure_waiter_count:
+        """Whether a `with` block is open, a call waits for an acknowledgement, or a caller still runs."""
+        if self._renewer or self._closure_waiter_count or self._callers.has_running_task():
             return True
         return any(not future.cancelled() for _, future in self._waiters)
 
