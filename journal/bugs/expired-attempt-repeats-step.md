@@ -1,7 +1,5 @@
 # `claimResponse` ran a step twice once its failed attempt had expired
 
-**Status: open** after nine or more consecutive removed attempts, and otherwise fixed.
-
 **Found by** an independent tester (a model), on real processes at 170e06f8, without a fault.
 
 **How it showed.** With `ttlSeconds: 5`, attempt 0 failed and attempt 1 wrote for 15 s. An equal request then got a producer for attempt 0, so an approved tool ran again (2 of 2 runs).
@@ -16,6 +14,11 @@
 | Lengthen the failed attempt's TTL | It keeps the content for longer than the application asked |
 | Delete the failed attempt and reuse its name | The route's token would need `delete`, and readers of the failure would get 410 |
 
-**Cost.** A request that continues an assistant message takes one more round trip of eight reads, and waits for their groups. A question or regeneration is unchanged.
+**Second fix.** That search still missed a running attempt after nine removed ones, and no fixed number of reads can cover every count. So each attempt from the tenth on is an empty fork of its predecessor.
+A removed source stays soft-deleted exactly as long as it has a fork, and the search passes such names. The cluster thus keeps a chain from the ninth name to the last attempt, without any content.
 
-**Tests.** `a running response stays claimed after its failed attempts are removed` in `claims.test.js` fails without the fix. The one with nine attempts is marked `todo`. The tester's script passes.
+**Cost.** A request that continues an assistant message takes one more round trip of eight reads, and waits for their groups. A question or regeneration is unchanged.
+A purge of the ninth or a later attempt also deletes its successors, and they inherit its expiry unless the route sets `ttlSeconds`.
+
+**Tests.** `a running response stays claimed after its failed attempts are removed` in `claims.test.js` fails without the first fix, and the one with nine or more attempts without the second. The tester's script passes.
+With `ttlSeconds: 5` and 20 expired attempts on a real cluster, an equal request got a second producer before the second fix, and none after it.

@@ -1,4 +1,4 @@
-**Status: open** for a crash of the route, and otherwise fixed.
+**Status: open** for a crash of the route, where one attempt has failed and [no complete fix exists](#a-crash-of-the-route). Otherwise it is fixed.
 
 # With `claimResponse`, the retry of a step got its failed response
 
@@ -12,10 +12,22 @@ a retry waited for the writer timeout, and without that option forever.
 **Fix.** It reads the whole response, and also counts that finish reason, and an end without content, as failures. The claim is now an [append](cleared-attributes-mix-answers.md), whose
 refusal renews nothing. The writer timeout defaults to 60 s. The manual's route converts the messages, which can throw, before it claims.
 
-**Cost.** A repeated request downloads the response so far. After a crash of the route, a retry still waits for the writer timeout. Until then the route may only be slow, and an earlier
-takeover could run an approved tool twice.
-
-That retry then shows the failure, and the next one runs the step. It could instead wait inside `claimResponse` until the claimant writes or fails. That was not built: it would hold a
-`POST` for 60 s, which is a common limit of proxies and serverless routes, and would cover only a crash before the first chunk.
+**Cost.** A repeated request downloads the response so far.
 
 **Tests.** `a step runs again after a failure, a cancellation or an error` and `a claim has a writer timeout by default` in `claims.test.js`. The test of a crash is marked `todo`.
+
+## A crash of the route
+
+A retry joins the dead route's response, and shows its failure at the writer timeout. The next retry runs the step.
+
+**No retry can run the step earlier.** Until that timeout, a dead route and one that is running an approved tool leave the same stream: a claim, and no further chunk. A retry that took over the
+first would run the second's tool twice, and closing the stream cannot undo a tool that has started. The `todo` test and `a running response stays claimed without its attributes before its first chunk` expect
+opposite results from such a stream.
+
+**Waiting for the timeout inside `claimResponse` failed.** The attempt followed the claimed stream until its first content or its closure, and then took the next name.
+
+- Each duplicate `POST` was held while the claimant had no content, as during a slow tool. Its page then has no stream name to read or cancel, and 60 s is a common limit of proxies and serverless routes.
+- A caller that awaits several claims before it writes never continued. The first two tests of `claims.test.js` each failed after two writer timeouts, or 121 s, as the waiting requests took over in turn.
+- It does not cover a crash after the first content, because the retry's page has then shown a part of the dead response.
+
+It was not kept. A shorter `writerTimeoutSeconds` shortens the wait.

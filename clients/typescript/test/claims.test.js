@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { Client } from "@tailwater/client";
 import { claimResponse } from "@tailwater/client/ai-sdk";
 import { buildText } from "./ai-sdk/fixtures.js";
-import { startCluster, TEST_OPTIONS } from "./support.js";
+import { startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
 
 const question = { id: "question", role: "user", parts: [{ type: "text", text: "Pay" }] };
 const usageChunk = { type: "data-usage", data: 1, transient: true };
@@ -101,11 +101,34 @@ test("claims of responses", TEST_OPTIONS, async (context) => {
     for (const failureCount of [1, 2, 8]) await claimAfterRemovedFailures(failureCount);
   });
 
-  await context.test(
-    "a running response stays claimed after nine failed attempts are removed",
-    { todo: "see journal/bugs/expired-attempt-repeats-step.md" },
-    () => claimAfterRemovedFailures(9),
-  );
+  await context.test("a running response stays claimed after nine or more attempts are removed", async () => {
+    for (const failureCount of [9, 10, 40]) await claimAfterRemovedFailures(failureCount);
+  });
+
+  await context.test("one request wins each of many attempts, and their names are freed", async () => {
+    const client = new Client({ endpoints });
+    const streams = [];
+    while (streams.length < 12) {
+      const claims = await Promise.all([0, 1, 2].map(() => claim("many/", buildRequest(1))));
+      const producers = claims.flatMap(({ producer }) => producer ?? []);
+      assert.deepEqual([producers.length, countStreams(claims)], [1, 1]);
+      await producers[0].append(usageChunk);
+      await producers[0].close("failed");
+      const { stream } = claims[0];
+      assert.deepEqual((await stream.readMessagePage()).data, [{ type: "start" }, usageChunk]);
+      assert.equal((await stream.getMetadata()).writerTimeoutSeconds, 60);
+      streams.push(stream);
+    }
+    for (const stream of streams) await stream.delete();
+    const { stream, producer } = await claim("many/", buildRequest(1));
+    assert.deepEqual([stream.name, Boolean(producer)], [streams[0].name, true]);
+    await waitUntil("the name of the first held attempt is free", () =>
+      client
+        .getStream(streams[8].name)
+        .create()
+        .catch(() => false),
+    );
+  });
 
   await context.test("questions, regenerations and other outputs get their own", async () => {
     const [send, regeneration] = [

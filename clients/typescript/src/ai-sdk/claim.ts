@@ -11,8 +11,11 @@ import { buildHeader, type ChatRequest } from "./header.js";
 const DEFAULT_WRITER_TIMEOUT_SECONDS = 60;
 /** The request that stores this chunk writes the stream. It changes no message, and may precede the header. */
 const CLAIM_CHUNK: UIMessageChunk = { type: "start" };
-/** A failed attempt expires before its successor. An attempt is found after up to this many consecutive removed ones. */
-const MAX_REMOVED_ATTEMPT_COUNT = 8;
+/**
+ * A failed attempt expires before its successor, so the search reads this many names at once. An attempt with a higher
+ * index is an empty fork of its predecessor, whose name therefore stays soft-deleted and leads the search to it.
+ */
+const SEARCH_WINDOW_SIZE = 8;
 const CONTENTLESS_CHUNK_TYPES = ["start", "start-step", "finish-step", "finish", "message-metadata"];
 
 export interface ClaimedResponse {
@@ -55,23 +58,27 @@ async function hasFailed(stream: Stream): Promise<boolean> {
 }
 
 /** Unlike `HEAD`, a read renews the TTL, so a concurrent request also finds the stream. */
-async function renewIfPresent(stream: Stream): Promise<boolean> {
+async function renewIfPresent(stream: Stream): Promise<"present" | "soft-deleted" | "absent"> {
   try {
     await stream.readMessagePage({ offset: "now" });
-    return true;
+    return "present";
   } catch (error) {
-    if (isAbsentStream(error)) return false;
+    if (hasErrorCode(error, "stream_soft_deleted")) return "soft-deleted";
+    if (isAbsentStream(error)) return "absent";
     throw error;
   }
 }
 
-/** Returns `startIndex` if no later attempt has a stream. */
-async function findLastAttempt(getAttempt: (index: number) => Stream, startIndex = 0): Promise<number> {
-  const streams = Array.from({ length: MAX_REMOVED_ATTEMPT_COUNT }, (_, index) =>
-    getAttempt(startIndex + 1 + index),
-  );
-  const skippedCount = (await Promise.all(streams.map(renewIfPresent))).lastIndexOf(true) + 1;
-  return skippedCount > 0 ? findLastAttempt(getAttempt, startIndex + skippedCount) : startIndex;
+/** Returns the index of the last attempt that has a stream, or 0. */
+async function findLastAttempt(getAttempt: (index: number) => Stream): Promise<number> {
+  for (let [lastIndex, startIndex] = [0, 1]; ; ) {
+    const streams = Array.from({ length: SEARCH_WINDOW_SIZE }, (_, index) => getAttempt(startIndex + index));
+    const states = await Promise.all(streams.map(renewIfPresent));
+    if (states.includes("present")) lastIndex = startIndex + states.lastIndexOf("present");
+    const skippedCount = states.findLastIndex((state) => state !== "absent") + 1;
+    if (skippedCount === 0) return lastIndex;
+    startIndex += skippedCount;
+  }
 }
 
 /**
@@ -90,10 +97,16 @@ export async function claimResponse(
   const key = header.data ? await computeDigest(header) : crypto.randomUUID();
   const { writerTimeoutSeconds = DEFAULT_WRITER_TIMEOUT_SECONDS } = options;
   const getAttempt = (index: number) => client.getStream(`${prefix}${key}-${index}`);
-  for (let attemptIndex = header.data ? await findLastAttempt(getAttempt) : 0; ; attemptIndex++) {
-    const stream = getAttempt(attemptIndex);
+  const lastIndex = header.data ? await findLastAttempt(getAttempt) : 0;
+  for (let attemptIndex = lastIndex; ; attemptIndex++) {
+    let stream = getAttempt(attemptIndex);
     try {
-      await stream.create({ ...options, writerTimeoutSeconds, contentType: "application/json" });
+      if (attemptIndex <= SEARCH_WINDOW_SIZE) {
+        await stream.create({ ...options, writerTimeoutSeconds, contentType: "application/json" });
+      } else if (attemptIndex > lastIndex) {
+        const forkOptions = { ...options, writerTimeoutSeconds, offset: 0 };
+        stream = await getAttempt(attemptIndex - 1).fork(stream.name, forkOptions);
+      }
       if (!header.data || (await stream.tryAppendOnce(CLAIM_CHUNK)))
         return { stream, producer: stream.createMessageProducer() };
     } catch (error) {
