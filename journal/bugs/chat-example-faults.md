@@ -16,4 +16,5 @@
 Five smaller faults were fixed too: a message after the cookie's deletion never appeared, a late Stop got no notice, a blank message got no explanation, the focus left the
 form after Send, and the error for a missing `KEYS_FILE` did not name it.
 
-**Tests.** `chat-sidebar.test.js` for the first and third row, `main.test.js` for `KEYS_FILE`, and `chat-failures.test.js` for the others.
+**Tests.** `chat-sidebar.test.js` for the first and third row, `main.test.js` for `KEYS_FILE`, and `chat-failures.test.js` for the others. The tests of the five smaller faults came after their fixes. With those fixes
+removed, all five fail, and the page's four in both browsers.
