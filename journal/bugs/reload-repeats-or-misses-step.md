@@ -1,4 +1,4 @@
-**Status: open** for one kind of regeneration (see "What remains"), and otherwise fixed.
+**Status: fixed,** apart from two [limits](#limits).
 
 # A reload during an unanswered request repeated its step, or missed its response
 
@@ -38,12 +38,31 @@ the page adds the question, and removes what an edit has replaced.
 
 **Cost.** After such a reload, a request that was lost or refused causes about 40 lookups. `sessionStorage` holds the question until the route has answered.
 
-**What remains.** Both cases need a response that ends before a lookup finds it, and the next load of the saved messages shows it.
+## A regeneration of an answer that the tab has not read
+
+Both responses have equal headers, so the page could have shown the replaced answer, and showed neither if they had ended.
+
+| Option | Verdict |
+|---|---|
+| The header has the replaced message's ID | It separates them only if the route sets that ID |
+| The header has a flag | It does not separate two regenerations |
+| Compare the stream's time with the request's | A wrong clock would show the replaced answer |
+| Look up the previous response, and then send the `POST` | It delays that request, and a reload during the lookup would lose it |
+| Send both at once | Chosen. If the lookup fails, is late or already names the new response, the page behaves as before |
+
+**Fix.** The tab saves the name that this lookup returns. After a reload, it accepts a finished response with the request's header and any other name.
+
+**Cost.** One more request to the `GET` route for such a regeneration, if the page has a `sessionStorage`.
+
+**Test.** `a page gets the finished regeneration of an answer that its tab has not read` in `reloads.test.js` fails without the fix.
+
+## Limits
+
+Both cases need a response that ends before a lookup finds it, and the next load of the saved messages shows it.
 
 - The route ignores `finished=true`. A page then has the same inputs as after a request that never arrived, and its only other action is the `POST`, which would run twice. So no client can fix this.
-- The response regenerates one that this tab has not read. Their headers are equal, so the page could show the replaced answer, and shows neither. The replaced message's ID would
-  separate them only if the route sets it. A flag in the header would not separate two regenerations. A lookup of the previous response before each such `POST` would, but it delays that
-  request, and a reload during the lookup would lose it. None of these was built. A test of this case is marked `todo`.
+- The lookup beside a regeneration fails, has no answer before the reload, or is overtaken by the `POST`. The page then has the same inputs whether the route names the new answer or the replaced one, and shows
+  neither. Only a `POST` that waits for the lookup, or a new field that each route must accept, would tell them apart. The tests `a regeneration is sent, and hides the replaced answer, despite …` cover the first two.
 
 ## What the restored reloads found
 

@@ -25,6 +25,7 @@ class ChatRoutes {
   lookupCount = 0;
   postCount = 0;
   lookupGate;
+  isLookupFailing = false;
   #lastName;
   #activeName;
   #arrival;
@@ -39,6 +40,7 @@ class ChatRoutes {
       if (method === "POST" && this.#arrival) return this.#arrival.resolve(JSON.parse(body)) ?? createGate();
       if (method === "POST") await (await this.startResponse(JSON.parse(body))).close();
       else this.lookupCount++;
+      if (method !== "POST" && this.isLookupFailing) throw new TypeError("fetch failed");
       const stream = method === "POST" || url.endsWith("?finished=true") ? this.#lastName : this.#activeName;
       await this.lookupGate;
       return stream ? Response.json({ stream }) : new Response(null, { status: 204 });
@@ -293,7 +295,6 @@ test("reloads during unanswered requests", TEST_OPTIONS, async (context) => {
 
   await context.test(
     "a page gets the finished regeneration of an answer that its tab has not read",
-    { todo: "see journal/bugs/reload-repeats-or-misses-step.md" },
     async (subtest) => {
       const { routes, request } = await startSecondTurn(regenerateInNewTab);
       await routes.completeResponse(request);
@@ -302,6 +303,59 @@ test("reloads during unanswered requests", TEST_OPTIONS, async (context) => {
       assert.equal(await resumeTexts(chat), "q1,a2");
     },
   );
+
+  for (const fault of ["isLookupFailing", "lookupGate"]) {
+    await context.test(
+      `a regeneration is sent, and hides the replaced answer, despite ${fault}`,
+      async () => {
+        const { routes, request } = await startSecondTurn((chat, routes) => {
+          routes[fault] = createGate();
+          return regenerateInNewTab(chat, routes);
+        });
+        await waitUntil("the first page looks up the replaced answer", () => routes.lookupCount === 1);
+        routes[fault] = undefined;
+        const chat = routes.loadPage(request.messages);
+        assert.equal(await resumeTexts(chat), "q1");
+        await chat.stop();
+      },
+    );
+  }
+
+  await context.test("a page repeats its lookup after failures, and reports the first", async (subtest) => {
+    const { routes, savedMessages, request } = await startSecondTurn(sendQuestion);
+    const errors = [];
+    const chat = routes.loadPage(savedMessages, { onError: ({ message }) => errors.push(message) });
+    subtest.after(() => chat.stop());
+    routes.isLookupFailing = true;
+    await chat.resumeStream();
+    await waitUntil("the page repeats its lookup", () => routes.lookupCount >= 3);
+    await routes.completeResponse(request);
+    routes.isLookupFailing = false;
+    await waitForText(chat, "a1a2");
+    await waitUntil("the chat is ready", () => chat.status === "ready");
+    assert.deepEqual([errors, chat.error], [["fetch failed"], undefined]);
+  });
+
+  await context.test("a page waits without an error if the previous response is gone", async (subtest) => {
+    const { routes, savedMessages, request } = await startSecondTurn(sendQuestion);
+    await client.purgePrefix(`${routes.id}/`);
+    const chat = routes.loadPage(savedMessages);
+    subtest.after(() => chat.stop());
+    await chat.resumeStream();
+    assert.equal(chat.error, undefined);
+    await routes.completeResponse(request);
+    await waitForText(chat, "a1a2");
+  });
+
+  await context.test("a page asks again for a lost approval while its lookups fail", async (subtest) => {
+    const { routes, chat } = await reloadAfterApproval(subtest, true);
+    routes.isLookupFailing = true;
+    await waitUntil("a lookup fails", () => chat.status === "error");
+    const getTimeMs = performance.now.bind(performance);
+    subtest.mock.method(performance, "now", () => getTimeMs() + 60_000);
+    await waitUntil("the page asks again", () => getToolState(chat) === "approval-requested");
+    assert.equal(routes.postCount, 1);
+  });
 
   await context.test("a question that exceeds the quota costs only its restoration", async (subtest) => {
     const { setItem } = sessionStorage;

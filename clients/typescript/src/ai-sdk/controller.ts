@@ -165,8 +165,12 @@ export class ChatController {
       return chat.resumeStream(options);
     const sendOptions = { ...this.history.lastOptions, ...options };
     if (outcome.status === "rejected") {
-      await this.binding.reportError(outcome.reason);
-      if (lookup.signal.aborted || this.#getUnreadResponse()) return;
+      // The lookups for an unanswered request outlast failures, and report only the first of several.
+      if (chat.status !== "error" || this.history.getPollDelayMs() === undefined)
+        await this.binding.reportError(outcome.reason);
+      if (lookup.signal.aborted) return;
+      this.#scheduleLookup(options);
+      if (this.#getUnreadResponse()) return;
     } else {
       const stored = outcome.value;
       // A chat that has read the answer lacks its question only after a deletion.
@@ -303,10 +307,8 @@ export class ChatController {
     const current = this.history.getCurrentResponse();
     if (current && !this.#response) this.#joinResponse(current, true);
     const lookupOptions = { ...options, chatId: this.binding.chat.id, abortSignal };
-    const namedStream = await raceWithSignal(
-      route.findStream(lookupOptions, this.history.getUnansweredRequest() !== undefined),
-      abortSignal,
-    );
+    const includesFinished = this.history.getUnansweredRequest() !== undefined;
+    const namedStream = await raceWithSignal(route.findStream(lookupOptions, includesFinished), abortSignal);
     // The response may have ended since the chat's `stop`, or since the page has loaded its messages.
     const interruptedName = this.history.getInterruptedStreamName(this.binding.chat.messages);
     const stream =
@@ -319,7 +321,8 @@ export class ChatController {
       const isNamed = stream === namedStream || stream === this.#laterStream;
       return { stream, isNamed, page: await readStoredPage(stream, abortSignal) };
     } catch (error) {
-      if (namedStream || !isAbsentStream(error)) throw error;
+      // A finished response that the route names may have expired.
+      if ((namedStream && !includesFinished) || !isAbsentStream(error)) throw error;
       return undefined;
     }
   }

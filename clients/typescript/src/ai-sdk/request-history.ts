@@ -262,6 +262,19 @@ export class RequestHistory {
     return answer;
   }
 
+  /** If the last request regenerates an answer that this tab has not read, saves the name of that answer's stream. */
+  async saveReplacedStream(findLastStream: () => Promise<Stream | undefined>): Promise<void> {
+    const sent = this.#lastRequest;
+    const isSaved = accessTabStorage((storage) => storage.getItem(this.#storageKey));
+    if (!sent?.isRegeneration || sent.previousStream || !isSaved) return;
+    // After a failure, a reloaded page accepts only an unfinished response.
+    sent.replacedStreamName = await findLastStream().then(
+      (stream) => stream?.name ?? null,
+      () => undefined,
+    );
+    if (this.#lastRequest === sent) this.#setLastRequest(sent);
+  }
+
   /** Returns the response in `stream` if it belongs at the end of `messages`. */
   matchResponse(stream: Stream, storedPage: Page, messages: readonly UIMessage[]): ChatResponse | undefined {
     const response = this.#findResponse(stream, storedPage, messages);

@@ -45,7 +45,12 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
       // `stop` does not abort this request, because `cancelResponse` needs the name in its answer.
       const answer = super.sendMessages({ ...request, abortSignal: undefined });
       const streamPromise = answer.then((body) => this.#parseAnswer(body));
-      return this.getHistory(request.chatId).addRequest(request, streamPromise);
+      const history = this.getHistory(request.chatId);
+      const response = history.addRequest(request, streamPromise);
+      // The request does not wait for this lookup, or a reload could lose it.
+      const lookupOptions = { ...history.lastOptions, chatId: request.chatId };
+      void history.saveReplacedStream(() => this.findStream(lookupOptions, true));
+      return response;
     };
     if (controller)
       return createChunkStream(await controller.answerRequest(request, abortSignal, postRequest));

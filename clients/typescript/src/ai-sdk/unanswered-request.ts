@@ -19,6 +19,11 @@ export interface UnansweredRequest {
   isRegeneration: boolean;
   /** The stream of the last response that the tab has read. A route may use one name for several responses. */
   previousStream: [name: string, incarnation: number] | undefined;
+  /**
+   * For a regeneration without `previousStream`, the last response that the resume route named when the request was
+   * sent, or `null` if it named none. In a race, that is already the response to this request.
+   */
+  replacedStreamName?: string | null;
   /** The request's last message, if that is the user's and fits into the tab's storage. */
   question: UIMessage | undefined;
 }
@@ -51,7 +56,9 @@ export function isUnrelatedResponse(
   if (stream.name === previousName && parseIncarnation(storedPage.offset) === previousIncarnation)
     return true;
   // The answer that a regeneration replaces has an equal header, so only its stream can exclude it.
-  return isFinished && (key !== requestKey || (request.isRegeneration && !request.previousStream));
+  const { isRegeneration, previousStream, replacedStreamName = stream.name } = request;
+  const mayBeReplaced = isRegeneration && !previousStream && replacedStreamName === stream.name;
+  return isFinished && (key !== requestKey || mayBeReplaced);
 }
 
 /** If `storedPage` starts a step of the answer to `request`, adds its question to `messages` from before its arrival. */
