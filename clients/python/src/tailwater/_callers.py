@@ -13,7 +13,7 @@ def find_waiting_task(task: Task) -> Task | None:
     Only Python 3.11 runs that function's coroutine in a second task, and has no public link between the two.
     That task's callback completes a future, whose callback is a method of the waiting task.
     """
-    if sys.version_info >= (3, 12):  # noqa: UP036
+    if sys.version_info >= (3, 12):
         return None
     release_waiter = getattr(asyncio.tasks, "_release_waiter", object())
     for callback, _ in getattr(task, "_callbacks", None) or ():
