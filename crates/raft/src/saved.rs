@@ -105,6 +105,17 @@ impl SavedReplica {
         generations.next_back().unwrap_or(&self.generations)
     }
 
+    /// Returns the index of `committed` if that is one of `entries`, and otherwise the applied index.
+    pub(crate) fn get_commit_index(&self, committed: LogPosition) -> LogIndex {
+        let entry_count = committed.index.saturating_distance_from(self.applied.index) as usize;
+        let entry = entry_count.checked_sub(1).and_then(|offset| self.entries.get(offset));
+        if entry.is_some_and(|entry| entry.term == committed.term) {
+            committed.index
+        } else {
+            self.applied.index
+        }
+    }
+
     pub(crate) fn get_last(&self) -> LogPosition {
         let term = self.entries.last().map_or(self.applied.term, |entry| entry.term);
         LogPosition { term, index: self.applied.index + self.entries.len() as u64 }

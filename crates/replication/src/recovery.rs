@@ -228,7 +228,7 @@ impl RecoveredGroup {
 
     /// See [`SavedReplica::is_forked_from`].
     pub fn is_forked_from(&self, reports: &[TermReport]) -> bool {
-        self.state.replica.is_forked_from(reports)
+        self.state.replica.is_forked_from(self.committed, reports)
     }
 
     pub(crate) fn create_empty(group: GroupId) -> Self {

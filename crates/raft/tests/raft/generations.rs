@@ -146,5 +146,31 @@ fn detect_disk_that_has_run_in_copy_of_group() {
     assert_recovery(&mut copy, &[A, B, C]);
     assert!(!is_disk_forked(&copy, B));
     cluster.start_on_disk(B, copy.get_node(B).get_disk().clone(), Trust::Unverified);
+    // The WAL records the commit with the entries.
+    let committed = copy.get_replica(B).get_commit_position();
+    cluster.call_replica(B, |replica, _| replica.restore_commit_position(committed));
     assert!(is_disk_forked(&cluster, B));
+}
+
+#[test]
+fn accept_disk_of_interrupted_unanimous_election_beside_trusted_disks() {
+    let mut cluster = create_cluster(3, 3);
+    assert!(commit_command(&mut cluster, A, "x", &[A, B, C]));
+    lose_power(&mut cluster);
+    // B and C confirm the election by answering a heartbeat, but receive no entry.
+    cluster.start_campaign(A);
+    cluster.deliver_matching(|envelope| !is_append(envelope));
+    cluster.send_heartbeat(A);
+    cluster.deliver_matching(
+        |envelope| !matches!(&envelope.message.body, RaftBody::Append { entries, .. } if !entries.is_empty()),
+    );
+    assert!(!commit_command(&mut cluster, A, "uncommitted", &[A]));
+    let member = cluster.get_replica(A).get_log().get_generations().find_member(A).unwrap();
+    assert!(member.confirmed > cluster.get_replica(B).get_log().get_last().index);
+
+    assert!(cluster.trust_disk(B) && cluster.trust_disk(C));
+    assert!(run_election(&mut cluster, B, &[B, C]));
+    assert!(commit_command(&mut cluster, B, "y", &[B, C]));
+    assert!(!is_disk_forked(&cluster, A));
+    assert_recovery(&mut cluster, &[A, B, C]);
 }

@@ -88,5 +88,5 @@ pub fn assert_recovery(cluster: &mut Cluster, voters: &[NodeId]) {
 pub fn is_disk_forked(cluster: &Cluster, id: NodeId) -> bool {
     let peers = cluster.list_nodes().filter(|&peer| peer != id);
     let reports: Vec<_> = peers.filter_map(|peer| cluster.get_replica(peer).build_term_report()).collect();
-    cluster.get_node(id).get_disk().is_forked_from(&reports)
+    cluster.get_node(id).get_disk().is_forked_from(cluster.get_replica(id).get_commit_position(), &reports)
 }
