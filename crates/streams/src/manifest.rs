@@ -97,13 +97,17 @@ impl Manifest<'_> {
         if *manifest_version != self.header.manifest_version || !output.iter().all(is_output_valid) {
             return false;
         }
+        // Inputs that exceed the manifest are from another history, from which this replica has diverged.
+        let remaining_count = self.header.object_count.checked_sub(inputs.len() as u64);
+        let remaining_bytes = (inputs.iter())
+            .try_fold(self.header.object_bytes, |byte_count, input| byte_count.checked_sub(input.byte_count));
+        let Some(remaining) = remaining_count.zip(remaining_bytes) else { return false };
+        (self.header.object_count, self.header.object_bytes) = remaining;
         for input in inputs {
             self.writes.delete_row(&keys::build_manifest_key(input.last_segment));
             let queue_key = keys::build_deletion_key(self.header.delete_queue.end);
             self.writes.put_row(&queue_key, &QueuedDeletion { key: input.key, time });
             self.header.delete_queue.end += 1;
-            self.header.object_count -= 1;
-            self.header.object_bytes -= input.byte_count;
         }
         output.iter().for_each(|output| self.add_object(output));
         self.header.manifest_version += 1;

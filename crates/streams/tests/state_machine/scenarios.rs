@@ -94,6 +94,25 @@ fn commit_only_the_next_sealed_segments_above_the_fence() {
 }
 
 #[test]
+fn reject_replacement_whose_inputs_exceed_the_manifest() {
+    let mut replica = create_replica_with_stream("a", Expiry::Retention);
+    append_bytes(&mut replica, "a", b"x", None);
+    replica.seal_segment();
+    let object = build_object(TERM, 0, 0, 0);
+    assert_eq!(replica.execute_command(Command::CommitObject(object)), ACCEPTED);
+    let resize_object = |byte_count| ObjectDescriptor { byte_count, ..object };
+    for (inputs, expected_result) in [
+        (vec![resize_object(object.byte_count + 1)], REJECTED),
+        (vec![object, resize_object(0)], REJECTED),
+        (vec![object], ACCEPTED),
+    ] {
+        let replacement =
+            Replacement { manifest_version: 0, inputs, output: None, erasure: ErasureProgress::default() };
+        assert_eq!(replica.execute_command(Command::ReplaceObjects(Box::new(replacement))), expected_result);
+    }
+}
+
+#[test]
 fn allocate_stream_ids_above_the_epoch_base_and_the_floor() {
     let mut header = GroupHeader { epoch: 2, last_stream_id: StreamId(7), ..GroupHeader::default() };
     assert_eq!(header.allocate_stream_id(StreamId(0)), StreamId(20_000_000_000_001));
