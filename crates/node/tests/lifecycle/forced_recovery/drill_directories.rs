@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use tailwater_node::NodeError;
+use tailwater_types::StreamError;
 use tokio::time::{sleep, timeout};
 
 use super::{STREAM_COUNT, recover_groups, wait_until_replicated};
-use crate::cluster::{Launcher, Machine, run_test};
+use crate::cluster::{Launcher, Machine, Process, run_test};
 use crate::ownership::rollback::replace_bucket;
-use crate::{check_streams, create_streams};
+use crate::{build_name, check_streams, create_streams};
 
 /// Recovers a copy of a stopped cluster with a copy of its bucket. Returns the machines of the original and of the copy.
 async fn run_drill(launcher: &mut Launcher) -> ([Machine; 3], [Machine; 3]) {
@@ -64,5 +65,50 @@ fn start_recovered_nodes_on_earlier_bucket_after_resume() {
         for process in &processes {
             timeout(Duration::from_secs(60), process.wait_for_router()).await.unwrap();
         }
+    });
+}
+
+/// Recovers node 1 alone, and rolls the bucket back. Returns the machines, the stale nodes 2 and 3, and node 1.
+async fn start_survivor_beside_stale_nodes(launcher: &mut Launcher) -> ([Machine; 3], [Process; 2], Process) {
+    let (machines, processes) = launcher.create_cluster().await;
+    sleep(Duration::from_secs(6)).await;
+    drop(processes);
+    let bucket = launcher.object_store.fork();
+    let survivor = launcher.start_node(1, &machines[0]).unwrap();
+    sleep(Duration::from_secs(5)).await;
+    recover_groups(&survivor).await;
+    create_streams(&survivor, 0..STREAM_COUNT).await;
+    drop(survivor);
+    replace_bucket(launcher, &bucket).await;
+    let stale_nodes = [2, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+    let survivor = launcher.start_node(1, &machines[0]).unwrap();
+    sleep(Duration::from_secs(30)).await;
+    (machines, stale_nodes, survivor)
+}
+
+/// Expected to fail. See `journal/bugs/stale-nodes-refuse-survivor.md`.
+#[test]
+#[should_panic(expected = "an acknowledged stream is lost")]
+fn keep_streams_of_survivor_beside_stale_nodes_after_rollback_of_bucket() {
+    run_test(async |mut launcher| {
+        let (_, stale_nodes, _survivor) = start_survivor_beside_stale_nodes(&mut launcher).await;
+        let result = stale_nodes[0].wait_for_router().await.inspect_stream(&build_name(0)).await;
+        assert_ne!(result, Err(StreamError::NotFound.into()), "an acknowledged stream is lost");
+    });
+}
+
+#[test]
+fn resume_survivor_that_stale_nodes_have_refused() {
+    run_test(async |mut launcher| {
+        let (machines, stale_nodes, mut survivor) = start_survivor_beside_stale_nodes(&mut launcher).await;
+        let result = timeout(Duration::from_secs(1), &mut survivor.task).await;
+        assert!(matches!(result, Ok(Ok(Err(NodeError::ForeignRecovery { epoch: 1 })))), "{result:?}");
+
+        drop((stale_nodes, survivor));
+        let survivor = launcher.start_node(1, &machines[0]).unwrap();
+        sleep(Duration::from_secs(10)).await;
+        assert!(survivor.node.resume_serving().await);
+        let _others = [2, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        check_streams(&survivor, STREAM_COUNT).await;
     });
 }
