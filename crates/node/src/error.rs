@@ -36,11 +36,11 @@ pub enum NodeError {
     DuplicateId(NodeId),
     /// The directory and the running peers have continued in different copies of the cluster.
     #[error(
-        "the log of group {0} in this data directory conflicts with that of its running quorum, so they have run in \
-         different copies of the cluster, as in a drill; stop this node, and only if those peers are the original, \
-         start it on an empty directory"
+        "this data directory and its peers have run in different copies of the cluster, as in a drill ({0}); only if \
+         those peers are the original, start this node on an empty directory. If this directory is the original, stop \
+         those peers and remove the file `FORKED` here"
     )]
-    ForkedLog(GroupId),
+    ForkedLog(String),
     /// The cluster has continued from a backup that precedes a recovery of this directory.
     #[error(
         "this data directory and {holder} are from two different runs of `cluster recover` with epoch {epoch}, as after \

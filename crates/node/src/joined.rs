@@ -11,7 +11,7 @@ use crate::cluster_status::StatusCollector;
 use crate::duplicates::DuplicateDetector;
 use crate::fingerprint::Fingerprints;
 use crate::forced_recovery::RecoveryRecords;
-use crate::fork_check::TermReports;
+use crate::fork_check::{TermReports, require_no_saved_refusal};
 use crate::identity::Identity;
 use crate::local_node::LocalNode;
 use crate::ownership::BucketOwnership;
@@ -83,7 +83,8 @@ impl JoinedNode {
     /// `url` and `endpoint` are the configured address of the object store.
     ///
     /// 1. Waits until no peer hears another process with this node's ID, or fails if that one keeps running.
-    ///    Meanwhile it collects the reports with which the recovery refuses a forked log.
+    ///    Meanwhile it collects the reports with which the recovery refuses a forked log. Fails at once if an earlier
+    ///    start has found a fork.
     /// 2. Waits while an object store that is new to this data directory lacks the catalog.
     /// 3. Fails if the cluster has discarded a forced recovery of this directory.
     /// 4. Selects this node's freshness marker.
@@ -95,6 +96,7 @@ impl JoinedNode {
     ) -> Result<StopClaim, NodeError> {
         let is_store_local = url.is_empty() || url.to_ascii_lowercase().starts_with("file:");
         self.is_store_local.store(is_store_local, Ordering::Relaxed);
+        require_no_saved_refusal(&self.node).await?;
         futures::join!(
             self.duplicate_detector.wait_for_exclusive_id(),
             self.term_reports.collect_reports(&self.node, &self.cluster)

@@ -96,6 +96,7 @@ pub use dispatch::MessageDispatcher;
 pub use duplicates::DUPLICATE_PATH;
 pub use error::{NodeError, VersionError};
 pub use forced_recovery::{RECOVERY_OWNERSHIP_PROBE_DURATION, RecoveryError};
+pub use fork_check::FORKED_PATH;
 pub use identity::read_replica_count;
 pub use impairment::Impairment;
 pub use joined::JoinedNode;

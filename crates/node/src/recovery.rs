@@ -97,7 +97,7 @@ impl JoinedNode {
             self.replay_wal(identity, checkpoint, claim)?;
         discarded_replicas.save_wal_end(&store, queue.get_next_sequence() - 1, self.node.get_wall_time())?;
         self.ownership.resume_local_sessions(is_session_file_absent, trust == Trust::Verified);
-        self.term_reports.require_unforked_logs(&groups)?;
+        self.term_reports.require_unforked_logs(&*self.node.environment.disk, &groups)?;
         if identity.needs_bootstrap {
             set_flag_file(&*self.node.environment.disk, crate::founder::PATH, false);
             Identity { needs_bootstrap: false, ..identity.clone() }.save(&*self.node.environment.disk)?;

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::RecoveryRecords;
 use crate::NodeError;
 use crate::control::{ControlRequest, RecoveryIds};
+use crate::fork_check::save_refusal;
 use crate::retry::retry_request;
 
 const PATH: &str = "recovery-ids";
@@ -91,7 +92,20 @@ impl RecoveryRecords {
                 require_same_ids(&own, &record.recovery_ids, "the bucket")?;
             }
             // The peers may use another copy of the bucket.
-            peer_ids.iter().try_for_each(|ids| require_same_ids(&own, ids, "a running node"))?;
+            if let Err(error) =
+                peer_ids.iter().try_for_each(|ids| require_same_ids(&own, ids, "a running node"))
+            {
+                // This node's bucket alone would confirm the next start.
+                let disk = self.node.environment.disk.clone();
+                let save = move || {
+                    save_refusal(
+                        &*disk,
+                        "a running node had another `cluster recover` with one of its epochs",
+                    )
+                };
+                self.node.environment.executor.run(Priority::Checkpoint, save).await;
+                return Err(error);
+            }
             let find_unknown_epoch =
                 |ids: &RecoveryIds| own.keys().copied().find(|epoch| !ids.contains_key(epoch));
             let bucket_ids = record.as_ref().ok().map(|record| &record.recovery_ids);

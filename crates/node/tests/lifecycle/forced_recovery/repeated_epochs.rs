@@ -160,3 +160,21 @@ fn refuse_nodes_that_have_joined_discarded_recovery_during_store_outage() {
         assert_nodes_are_refused(processes).await;
     });
 }
+
+#[test]
+fn keep_refusing_nodes_of_discarded_recovery_while_survivor_is_paused() {
+    run_test(async |mut launcher| {
+        let (_, _survivor, others, bucket) = recover_backup_twice(&mut launcher, 0).await;
+        let bucket = std::sync::Arc::new(bucket);
+        launcher.node_stores.extend([(2, bucket.clone() as _), (3, bucket as _)]);
+        let processes = start_other_nodes(&mut launcher, &others);
+        sleep(Duration::from_secs(10)).await;
+        assert_nodes_are_refused(processes).await;
+
+        launcher.add_faults(|faults| faults.hung_control_nodes.extend([1]));
+        for mut process in start_other_nodes(&mut launcher, &others) {
+            let result = timeout(Duration::from_secs(10), &mut process.task).await;
+            assert!(matches!(result, Ok(Ok(Err(NodeError::ForkedLog(_))))), "{result:?}");
+        }
+    });
+}

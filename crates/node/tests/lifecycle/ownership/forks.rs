@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailwater_node::NodeError;
+use tailwater_node::{FORKED_PATH, NodeError};
+use tailwater_storage::Disk;
 use tokio::time::{sleep, timeout};
 
 use super::{STREAM_COUNT, create_tiered_cluster, snapshot_machines};
@@ -71,9 +72,7 @@ fn refuse_disk_of_drill_that_starts_before_its_peers() {
     });
 }
 
-/// See journal/bugs/restart-loop-defeats-fork-refusal.md.
 #[test]
-#[should_panic(expected = "the refused disk has started")]
 fn keep_refusing_disk_of_drill_while_peer_is_paused() {
     run_test(async |mut launcher| {
         let (_, _processes, disk) = run_drill(&mut launcher, true).await;
@@ -113,5 +112,40 @@ fn start_latest_disk_beside_superseded_snapshots() {
         let mut process = launcher.start_node(2, &machines[1]).unwrap();
         let result = timeout(Duration::from_secs(10), &mut process.task).await;
         assert!(result.is_err(), "the node has exited with {result:?}");
+    });
+}
+
+#[test]
+fn start_original_disk_that_drill_has_refused_after_removal_of_file() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
+        let (snapshots, bucket) = (snapshot_machines(&machines), Arc::new(launcher.object_store.fork()));
+        processes.swap(1, 2);
+        for seed in 0..3 {
+            processes.pop();
+            machines[1].reboot(seed);
+            processes.push(launcher.start_node(2, &machines[1]).unwrap());
+            wait_until(async || processes[2].is_ready().await).await;
+            sleep(Duration::from_secs(2)).await;
+        }
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        drop(processes);
+        launcher.node_stores.extend([1, 2, 3].map(|id| (id, bucket.clone() as _)));
+        let mut drill = launcher.start_nodes(&snapshots);
+        sleep(Duration::from_secs(15)).await;
+        drill.remove(1);
+        launcher.node_stores.clear();
+        sleep(Duration::from_secs(3)).await;
+        // No peer runs at the second start.
+        for _ in 0..2 {
+            let mut process = launcher.start_node(2, &machines[1]).unwrap();
+            let result = timeout(Duration::from_secs(10), &mut process.task).await;
+            assert!(matches!(result, Ok(Ok(Err(NodeError::ForkedLog(_))))), "{result:?}");
+            drill.clear();
+        }
+
+        machines[1].disk.remove_file(FORKED_PATH).unwrap();
+        let processes = launcher.start_nodes(&machines);
+        check_streams(&processes[1], 2 * STREAM_COUNT).await;
     });
 }
