@@ -123,7 +123,7 @@ token, so a token function receives the longest common prefix of their names.
 | A reader receives no heartbeat for 5 s | The same |
 | No answer to a live read, after a node has ended its last response or refused it for overload | The limit is `idle_timeout` at once, because the node may [hold the request](paced-reconnections.md#a-failure-at-full-size) |
 | Failures for `retry_timeout`, plus 8 s for each MiB of an append | `RetryTimeoutError`. A live reader that has connected once retries without limit |
-| 401 | If `token` is a function, calls it for a new token. A second 401 in a row is an error |
+| 401 | If `token` is a function, calls it for a new token. A second 401 in a row is an error, unless it is `token_expired`, comes over 1 s later, and precedes the retry timeout |
 | The `token` function raises | Retries as after a network error, unless it raised a `TailwaterError` |
 
 `stream.connection_state` covers the handle's producers and readers, and `get_stream(name, on_connection_state=function)`

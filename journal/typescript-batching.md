@@ -149,7 +149,7 @@ After 256 concurrent appends, those sessions run in a worker thread, if the runt
 | Network error, 408, 429, or 5xx except 501, 505 and `storage_corrupt` | Repeats the request at the next endpoint. After all have failed, or after `overloaded`, waits 1-1.5 times `Retry-After-Ms` (or `Retry-After`) plus a backoff of up to 1 s |
 | No response for 2.5 s, or no heartbeat for 5 s | The same. The timeout grows with the last response time and repeated timeouts, up to `idleTimeoutMs` (30 s), which `fork` and listings always get. An upload adds 10 s for each MB, at first at most `idleTimeoutMs`, and doubles that after each of three timeouts |
 | Failures for `retryTimeoutMs` (60 s) | `RetryTimeoutError`. A live reader that has connected once retries without limit |
-| 401 | If `token` is a function, calls it with the stream name for a new token. A second 401 in a row is an error |
+| 401 | If `token` is a function, calls it with the stream name for a new token. A second 401 in a row is an error, unless it is `token_expired`, comes over 1 s later, and precedes the retry timeout |
 | The `token` function throws | Retries as after a network error, unless it threw a `TailwaterError` |
 
 `client.connectionState` is `connecting`, `connected`, `reconnecting` while any request is being retried, or `disconnected`

@@ -13,7 +13,7 @@ keep the longer timeout, until one arrives at four times the assumed rate.
 That was not enough for Python, which still failed with 4 MiB stored and 64 KiB acknowledged. aiohttp closes the connection of an abandoned request only after it has sent the buffered
 body, so each retry competed with all earlier attempts. The client now resets the connection of an abandoned body of at least 4 KiB. An `http_client` is not covered.
 
-**Fix for many producers** (0d22800c). Their batches still shared the link. The appends that have timed out now wait in one queue for each client. Their bytes in flight are limited to 64 KiB plus
+**Fix for many producers** (0d22800c). Their batches still shared the link. The appends that have timed out now wait in a queue of their client, one for each of [three classes of sizes](retry-window-starves-small-appends.md). Their bytes in flight are limited to 64 KiB plus
 the recently acknowledged bytes, which decay with a time constant of 2 s. One append may always be sent. So the limit follows a slow link's rate, and doubles in each round trip on a fast one.
 An append's wait counts against its retry timeout only from the last acknowledgement of a predecessor. When that timeout ends, it gets a last attempt regardless of the limit.
 

@@ -6,6 +6,7 @@ import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
+from types import SimpleNamespace
 
 import aiohttp
 import httpx
@@ -179,6 +180,56 @@ async def test_limit_bytes_of_many_producers_after_timeout() -> None:
         producers = [client.get_stream(str(index)).create_producer() for index in range(20)]
         await asyncio.gather(*(producer.append(bytes(600_000)) for producer in producers))
     assert (early_retry_count, retry_count) == (1, 20)
+
+
+async def test_repeat_small_append_beside_stalled_large_ones() -> None:
+    attempted_paths: set[str] = set()
+    has_retry, large_retry_count = asyncio.Event(), 0
+
+    async def stall_large_retries(request: httpx.Request) -> None:
+        nonlocal large_retry_count
+        if "producer-seq" not in request.headers:
+            return
+        if request.url.path not in attempted_paths:
+            attempted_paths.add(request.url.path)
+            raise TimeoutError
+        if request.content != b"word":
+            large_retry_count += 1
+            has_retry.set()
+            await asyncio.Event().wait()
+
+    async with create_client(stall_large_retries, "ab") as client:
+        # The second attempt of this value may take over two minutes.
+        await client.get_stream("file").create_producer().submit(bytes(8_000_000))
+        await has_retry.wait()
+        await asyncio.wait_for(client.get_stream("chat").create_producer().append("word"), 30)
+        assert large_retry_count == 1
+
+
+@pytest.mark.parametrize("attempt_seconds", [0, 20])
+async def test_refresh_token_that_has_expired_during_its_attempt(
+    attempt_seconds: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = SimpleNamespace(monotonic=lambda: start_time + attempt_count * attempt_seconds)
+    start_time, attempt_count = time.monotonic(), 0
+    monkeypatch.setattr(_retry, "time", clock)
+
+    async def fetch_token(_: str) -> str:
+        return "token"
+
+    def refuse_token(_: httpx.Request) -> httpx.Response:
+        nonlocal attempt_count
+        attempt_count += 1
+        return build_refusal(401, "token_expired")
+
+    http_client = httpx.AsyncClient(transport=httpx.MockTransport(refuse_token))
+    policy = RetryPolicy(retry_timeout=70)
+    async with AsyncClient(
+        ["http://a.test"], token=fetch_token, http_client=http_client, policy=policy
+    ) as client:
+        with pytest.raises(TailwaterError, match="token_expired"):
+            await client.get_stream("a").get_info()
+    assert attempt_count == (4 if attempt_seconds else 2)
 
 
 async def test_count_only_waits_without_progress_against_retry_timeout() -> None:

@@ -10,7 +10,7 @@ import type { Endpoint } from "./endpoints.js";
 import { ResponseError } from "./errors.js";
 import { parseOffset, type ResultHeaders } from "./protocol.js";
 import { isRetryable, RetryState } from "./retry.js";
-import { RetryWindow } from "./retry-window.js";
+import { RetryWindows } from "./retry-window.js";
 import { CAN_SHARE_WORK } from "./runtime.js";
 import { sleep } from "./signals.js";
 import { type Transport, UPLOAD_BYTES_PER_MS } from "./transport.js";
@@ -51,7 +51,7 @@ export class Batcher {
   readonly #queues = new WeakMap<Endpoint, QueuesByToken>();
   /** A batch occupies its connection until its last result, so appends that may be slow share fewer. */
   readonly #delayedQueues = new WeakMap<Endpoint, QueuesByToken>();
-  readonly #retryWindow = new RetryWindow();
+  readonly #retryWindows = new RetryWindows();
   #pendingCount = 0;
   #suspensionEndTime = 0;
 
@@ -270,7 +270,7 @@ export class Batcher {
       this.#dispatchAppend(append);
       return;
     }
-    this.#retryWindow.finishAttempt(append);
+    this.#retryWindows.getWindow(append).finishAttempt(append);
     const { source } = append;
     if (error instanceof IdleTimeoutError && append.byteCount >= MIN_UPLOAD_BYTES) {
       const hasPredecessor = (append.sequence ?? 0) > source.acknowledgedCount;
@@ -291,7 +291,7 @@ export class Batcher {
     await state.prepareRetry(error, endpoint);
     // A keep-alive or closure must not wait behind uploads. Cloudflare's requests cannot wake each other.
     if (!(error instanceof IdleTimeoutError) || append.byteCount === 0 || !CAN_SHARE_WORK) return;
-    await this.#retryWindow.waitForCapacity(append, state);
+    await this.#retryWindows.getWindow(append).waitForCapacity(append, state);
     // This call throws, and ends the state `reconnecting`.
     if (append.source.isAborted()) await state.prepareRetry(error, endpoint);
   }
@@ -310,7 +310,7 @@ export class Batcher {
   }
 
   #finishAppend(append: Append): void {
-    this.#retryWindow.finishAttempt(append);
+    this.#retryWindows.getWindow(append).finishAttempt(append);
     this.#pendingCount--;
     append.source.pendingCount--;
     append.source.onActivity?.();

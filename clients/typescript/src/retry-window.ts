@@ -11,10 +11,11 @@ import { MAX_TIMER_DELAY_MS } from "./signals.js";
 const DECAY_TIME_MS = 2000;
 /** The approximate size of an append's headers. */
 const APPEND_OVERHEAD_BYTES = 256;
+const MAX_SMALL_APPEND_BYTES = 4096;
 
 const getRequestBytes = (append: Append) => append.byteCount + APPEND_OVERHEAD_BYTES;
 
-export class RetryWindow {
+class RetryWindow {
   /** The function that admits each waiting append, in the order of arrival. */
   readonly #waiters = new Map<Append, () => void>();
   readonly #admittedAppends = new Set<Append>();
@@ -81,5 +82,17 @@ export class RetryWindow {
       if (this.#admittedBytes > 0 && this.#admittedBytes + getRequestBytes(append) > maxByteCount) return;
       admitAppend();
     }
+  }
+}
+
+/** Each class of sizes has its own window, so that a small append does not wait for uploads. */
+export class RetryWindows {
+  readonly #smallWindow = new RetryWindow();
+  readonly #mediumWindow = new RetryWindow();
+  readonly #largeWindow = new RetryWindow();
+
+  getWindow({ byteCount }: Append): RetryWindow {
+    if (byteCount < MAX_SMALL_APPEND_BYTES) return this.#smallWindow;
+    return byteCount < MIN_UPLOAD_BYTES ? this.#mediumWindow : this.#largeWindow;
   }
 }

@@ -9,6 +9,8 @@ import { sleep, throwIfAborted } from "./signals.js";
 
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1000;
+/** A token that has expired within this time of its refresh was not a new one. */
+const MIN_TOKEN_LIFETIME_MS = 1000;
 
 /** Proxies report transient failures with 500 and with statuses of their own, such as 520 to 524. */
 export function isRetryable(error: unknown): boolean {
@@ -59,7 +61,8 @@ export class RetryState {
   /** The first failure restarts it, because a long download or a suspended process must not use up the retries. */
   #startTime = performance.now();
   #retryAfterMs = 0;
-  #hasRefreshedToken = false;
+  /** Set if the last failure has caused a refresh of the token. */
+  #tokenRefreshTime: number | undefined;
   #wasTokenAccepted = false;
   /** The route may be the cause of a failure, so only one retry follows it, and only to a busy endpoint. */
   #followsRoute = true;
@@ -106,15 +109,15 @@ export class RetryState {
       this.mayHaveAcceptedCopy ||= mayDifferForCopy(error);
       // A shared response accepts a token before it checks each stream against that token's scopes.
       if (this.#wasTokenAccepted && !hasErrorCode(error, "token_insufficient"))
-        this.#hasRefreshedToken = false;
+        this.#tokenRefreshTime = undefined;
       this.#wasTokenAccepted = false;
       const isTokenRefused = error instanceof ResponseError && error.status === 401;
-      if (isTokenRefused && this.connection.discardToken() && !this.#hasRefreshedToken) {
-        this.#hasRefreshedToken = true;
+      if (isTokenRefused && this.connection.discardToken() && this.#canRefreshToken(error)) {
+        this.#tokenRefreshTime = performance.now();
         return;
       }
       // A refreshed token can expire during an outage, or before the resend after a sequence gap.
-      this.#hasRefreshedToken = false;
+      this.#tokenRefreshTime = undefined;
       if (!isRetryable(error)) throw error;
       // A custom `fetch` can have repeated the request by itself.
       const isUnsent = !transport.options.fetch && isRefusedConnection(error);
@@ -135,6 +138,13 @@ export class RetryState {
       else if (this.#failureCount > 0) transport.reportState(this, "disconnected");
       throw finalError;
     }
+  }
+
+  /** A second 401 in a row is permanent, unless the new token may have expired in a paused node. */
+  #canRefreshToken(error: ResponseError): boolean {
+    if (this.#tokenRefreshTime === undefined) return true;
+    const isLate = performance.now() - this.#tokenRefreshTime > MIN_TOKEN_LIFETIME_MS;
+    return error.code === "token_expired" && isLate && !this.exceedsTimeout(0);
   }
 
   /** There is no delay until every endpoint has failed, or one reports that the cluster is overloaded. */

@@ -226,6 +226,46 @@ for (const [producerCount, byteCount] of [
   });
 }
 
+for (const [producerCount, byteCount] of [
+  [200, 25_000],
+  [8, 1 << 20],
+]) {
+  test(`a small append does not wait for the retries of ${byteCount} bytes`, TEST_OPTIONS, async () => {
+    let delayMs;
+    await runInVirtualTime(async () => {
+      const sendOverLink = createSharedLink(50);
+      let isNextWordLost = true;
+      const fetch = (url, request) => {
+        if (!isNextWordLost || !Buffer.from(request.body ?? []).includes("word"))
+          return sendOverLink(url, request);
+        isNextWordLost = false;
+        return createGate();
+      };
+      const client = new Client({ endpoints, fetch });
+      const appendValue = (name, value) => client.getStream(name).createProducer().append(value);
+      for (let index = 0; index < producerCount; index++) appendValue(`${index}`, new Uint8Array(byteCount));
+      await new Promise((resolve) => setTimeout(resolve, 20_000));
+      await appendValue("chat", "word");
+      delayMs = performance.now() - 20_000;
+    });
+    assert.ok(delayMs < 20_000, `the small append has taken ${delayMs} ms of virtual time`);
+  });
+}
+
+for (const [attemptMs, expectedCount] of [
+  [0, 2],
+  [20_000, 4],
+]) {
+  test(`a token that expires in an attempt of ${attemptMs} ms`, TEST_OPTIONS, async (context) => {
+    let attemptCount = 0;
+    context.mock.method(performance, "now", () => attemptCount * attemptMs);
+    const fetch = async () => ++attemptCount && buildRefusal(401, "token_expired");
+    const client = new Client({ endpoints, fetch, token: () => "token", retryTimeoutMs: 70_000 });
+    await assert.rejects(client.getStream("a").getMetadata(), { code: "token_expired" });
+    assert.equal(attemptCount, expectedCount);
+  });
+}
+
 test("the retry timeouts of waiting appends do not add up on a dead link", TEST_OPTIONS, async () => {
   const { codes, timeMs } = await appendOverSharedLink(0, 200, 25_000);
   assert.deepEqual(codes, Array(200).fill("retry_timeout"));

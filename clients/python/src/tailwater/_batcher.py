@@ -8,6 +8,7 @@ own unless it fails.
 import asyncio
 import json
 import time
+from bisect import bisect
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -32,7 +33,7 @@ from ._retry import (
     is_retryable,
     is_timeout,
 )
-from ._retry_window import RetryWindow
+from ._retry_window import SIZE_CLASS_BOUNDS, RetryWindow
 from ._routing import Route
 from ._transport import Request, Response
 
@@ -167,7 +168,7 @@ class Batcher:
         self._last_item_count = 0
         self._next_batch_time = 0.0
         self._retry_timers: dict[Append, asyncio.TimerHandle] = {}
-        self._retry_window = RetryWindow(self._enqueue_append)
+        self._retry_windows = [RetryWindow(self._enqueue_append) for _ in range(len(SIZE_CLASS_BOUNDS) + 1)]
 
     def send_append(self, append: Append) -> None:
         """Retries `append` until it has an outcome."""
@@ -178,7 +179,8 @@ class Batcher:
         """For a closed client, whose event loop may run no further timers. Producers then start barriers."""
         for append in list(self._retry_timers):
             self._end_backoff(append)
-        self._retry_window.admit_all_waiters()
+        for window in self._retry_windows:
+            window.admit_all_waiters()
         while self._queues:
             for append in self._queues.popitem()[1]:
                 self._fail_append(append, TailwaterError("client_closed", "the client is closed"))
@@ -309,7 +311,7 @@ class Batcher:
             self._cluster.routes.record_leader(append.head.connection.routed_name, route_key)
         append.response_headers = headers
         append.head.connection.record_success(append.retry_state)
-        self._retry_window.finish_attempt(append, len(append.body), True)
+        self._get_retry_window(append).finish_attempt(append, len(append.body), True)
         self.unfinished_count -= 1
         append.record_outcome()
 
@@ -317,7 +319,7 @@ class Batcher:
         if append.try_adopt_barrier(error):
             self._enqueue_append(append)
             return
-        self._retry_window.finish_attempt(append, len(append.body), False)
+        self._get_retry_window(append).finish_attempt(append, len(append.body), False)
         if not isinstance(error, Exception):
             error = TailwaterError("producer_closed", "a request was cancelled")
         if is_timeout(error) and append.is_large():
@@ -344,19 +346,24 @@ class Batcher:
         else:
             self._start_retry(append, needs_capacity)
 
+    def _get_retry_window(self, append: Append) -> RetryWindow[Append]:
+        return self._retry_windows[bisect(SIZE_CLASS_BOUNDS, len(append.body))]
+
     def _end_backoff(self, append: Append, needs_capacity: bool = False) -> None:
         self._retry_timers.pop(append).cancel()
         self._start_retry(append, needs_capacity)
 
     def _start_retry(self, append: Append, needs_capacity: bool) -> None:
         if needs_capacity and append.retry_state and not self._cluster.is_closed:
-            self._retry_window.add_waiter(append, len(append.body), append.retry_state)
+            # An append that has failed in a queue is unsent, and must now keep its size.
+            append.is_sent = True
+            self._get_retry_window(append).add_waiter(append, len(append.body), append.retry_state)
         else:
             self._enqueue_append(append)
 
     def _fail_append(self, append: Append, error: Exception) -> None:
         append.error = error
-        self._retry_window.finish_attempt(append, len(append.body), False)
+        self._get_retry_window(append).finish_attempt(append, len(append.body), False)
         append.head.connection.abandon_retries(append.retry_state)
         self.unfinished_count -= 1
         append.record_outcome()

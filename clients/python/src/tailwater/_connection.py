@@ -91,11 +91,10 @@ class Connection:
         state.may_have_accepted_copy |= may_differ_for_copy(error)
         if isinstance(error, ResponseError) and error.status == 401 and self.token_provider:
             self.needs_token = True
-            if not state.has_refreshed_token:
-                state.has_refreshed_token = True
+            if state.try_refresh_token(error):
                 return 0
         # A refreshed token can expire during an outage, or before a creation is repeated.
-        state.has_refreshed_token = False
+        state.token_refresh_time = None
         if not is_retryable(error):
             if isinstance(error, ResponseError):
                 self.record_success(state)

@@ -17,6 +17,8 @@ MAX_BACKOFF_SECONDS = 1.0
 # Above the 1 s for which a node holds an append that is out of sequence, or waits for a leader election.
 FIRST_ATTEMPT_TIMEOUT_SECONDS = 2.0
 MIN_UPLOAD_BYTES_PER_SECOND = 128 * 1024
+# A token that has expired within this time of its refresh was not a new one.
+MIN_TOKEN_LIFETIME_SECONDS = 1.0
 
 
 class TokenProviderError(Exception):
@@ -53,7 +55,8 @@ class RetryState:
     failure_count: int = 0
     retry_after: float = 0
     backoff: float = MIN_BACKOFF_SECONDS
-    has_refreshed_token: bool = False
+    token_refresh_time: float | None = None
+    """Set if the last failure has caused a refresh of the token."""
     is_outcome_unknown: bool = False
     """Whether a node may have executed a failed attempt, or may yet execute it."""
     may_have_accepted_copy: bool = False
@@ -63,7 +66,7 @@ class RetryState:
         """Forgets all failures, after the current attempt has made progress."""
         self.timeout, self.start_time = timeout, time.monotonic()
         self.attempt_timeout, self.backoff = FIRST_ATTEMPT_TIMEOUT_SECONDS, MIN_BACKOFF_SECONDS
-        self.failure_count, self.retry_after, self.has_refreshed_token = 0, 0, False
+        self.failure_count, self.retry_after, self.token_refresh_time = 0, 0, None
         self.expects_hold = False
 
     def get_tail_timeout(self, idle_timeout: float) -> float:
@@ -72,6 +75,16 @@ class RetryState:
 
     def exceeds_timeout(self, delay: float = 0) -> bool:
         return time.monotonic() + delay - self.start_time > self.timeout
+
+    def try_refresh_token(self, error: ResponseError) -> bool:
+        """A second 401 in a row is permanent, unless the new token may have expired in a paused node."""
+        now = time.monotonic()
+        if self.token_refresh_time is not None:
+            is_late = now - self.token_refresh_time > MIN_TOKEN_LIFETIME_SECONDS
+            if error.code != "token_expired" or not is_late or self.exceeds_timeout():
+                return False
+        self.token_refresh_time = now
+        return True
 
     def take_delay(self, error: Exception, endpoint_count: int) -> float:
         """There is no delay until every endpoint has failed, or one reports an overload."""
