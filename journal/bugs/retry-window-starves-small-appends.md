@@ -12,7 +12,7 @@
 **Cause.** The appends that had timed out waited in one queue. One of 1 MB exceeds the window by itself, so one of 100 bytes waited for every earlier upload.
 
 **Fix.** Appends below 4 KiB, those below 64 KiB, and larger ones each have their own window. With only two classes, a chat would still wait behind 200 appends of 25 KB. An order by size
-would not free the window of an upload that is in flight, and could starve large appends.
+would not free the window of an upload that is in flight, and could starve large appends. Since [a later fix](stalled-groups-hold-retry-window.md), appends below 1 KiB do not wait at all.
 
 In Python, an append that had failed in a queue could also grow while it waited, so the window released more bytes than it had counted. Its size is now fixed when it starts to wait.
 

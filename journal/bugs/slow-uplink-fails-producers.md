@@ -32,8 +32,8 @@ With real processes behind a link of 500 kbit/s, 200 producers wrote 25 KB each.
 | TypeScript | 138 failed | None failed in three runs of 133 to 137 s |
 | Python | 193 failed | None failed in three runs of 103 to 110 s |
 
-**Cost.** After a node's pause, a large backlog needs some more round trips, and an admitted append that stalls again delays those behind it. This was not measured at the peak load.
-First attempts, keep-alives, closures and retries after other errors never wait. Cloudflare's runtime has no queue, because its requests cannot wake each other.
+**Cost.** After a node's pause, a large backlog needs some more round trips, and an admitted append that stalls again [delays those behind it](stalled-groups-hold-retry-window.md). This was not measured at the peak load.
+First attempts, appends below 1 KiB, keep-alives, closures and retries after other errors never wait. Cloudflare's runtime has no queue, because its requests cannot wake each other.
 
 **Tests.** `large appends that have timed out are repeated one at a time`, `… producers share a link of 400 kbit/s` and `the retry timeouts of waiting appends do not add up on a dead link` in
 `retries.test.js`. In Python, `test_repeat_large_appends_one_at_a_time_after_timeout`, `test_discard_unsent_bytes_of_abandoned_request`, `test_limit_bytes_of_many_producers_after_timeout` and

@@ -15,6 +15,7 @@ from support import NODE_HEADERS
 
 from tailwater import AsyncClient, AsyncStream, RetryPolicy, TailwaterError, _cluster, _connection, _retry
 from tailwater._retry_window import RetryWindow
+from tailwater._running_producers import poll_until
 from tailwater._transport import AiohttpTransport, Request
 
 pytestmark = pytest.mark.anyio
@@ -204,6 +205,32 @@ async def test_repeat_small_append_beside_stalled_large_ones() -> None:
         await has_retry.wait()
         await asyncio.wait_for(client.get_stream("chat").create_producer().append("word"), 30)
         assert large_retry_count == 1
+
+
+async def test_repeat_append_beside_groups_without_quorum() -> None:
+    value_bytes = 600_000
+    attempted_paths: set[str] = set()
+    stalled_paths: set[str] = set()
+
+    async def stall_requests(request: httpx.Request) -> httpx.Response | None:
+        path, is_append = request.url.path, "producer-seq" in request.headers
+        if is_append and path not in attempted_paths:
+            attempted_paths.add(path)
+            raise TimeoutError
+        if "stalled" not in path or path not in attempted_paths:
+            return None
+        stalled_paths.add(path)
+        if not is_append:
+            return build_refusal(503, "no_leader")
+        await asyncio.Event().wait()
+        return None
+
+    async with create_client(stall_requests, "abc") as client:
+        for index in range(20):
+            await client.get_stream(f"stalled-{index}").create_producer().submit(bytes(value_bytes))
+        await poll_until(lambda: len(stalled_paths) == 20, time.monotonic() + 30)
+        producer = client.get_stream("healthy").create_producer()
+        await asyncio.wait_for(producer.append(bytes(value_bytes)), 15)
 
 
 @pytest.mark.parametrize("attempt_seconds", [0, 20])

@@ -7,10 +7,10 @@ import { Append, type AppendSource, buildSingleRequest, MIN_UPLOAD_BYTES } from 
 import { IdleTimeoutError } from "./attempt.js";
 import { Batch, type BatchResult, BatchResultParser } from "./batch.js";
 import type { Endpoint } from "./endpoints.js";
-import { ResponseError } from "./errors.js";
-import { parseOffset, type ResultHeaders } from "./protocol.js";
+import { ResponseError, RetryTimeoutError } from "./errors.js";
+import { buildStreamPath, parseOffset, type ResultHeaders } from "./protocol.js";
 import { isRetryable, RetryState } from "./retry.js";
-import { RetryWindows } from "./retry-window.js";
+import { MIN_WAITING_BYTES, RetryWindows } from "./retry-window.js";
 import { CAN_SHARE_WORK } from "./runtime.js";
 import { sleep } from "./signals.js";
 import { type Transport, UPLOAD_BYTES_PER_MS } from "./transport.js";
@@ -289,11 +289,30 @@ export class Batcher {
 
   async #prepareRetry(append: Append, state: RetryState, error: unknown, endpoint: Endpoint): Promise<void> {
     await state.prepareRetry(error, endpoint);
-    // A keep-alive or closure must not wait behind uploads. Cloudflare's requests cannot wake each other.
-    if (!(error instanceof IdleTimeoutError) || append.byteCount === 0 || !CAN_SHARE_WORK) return;
+    // Cloudflare's requests cannot wake each other.
+    if (!(error instanceof IdleTimeoutError) || append.byteCount < MIN_WAITING_BYTES || !CAN_SHARE_WORK)
+      return;
+    await this.#waitForGroup(append, state);
     await this.#retryWindows.getWindow(append).waitForCapacity(append, state);
     // This call throws, and ends the state `reconnecting`.
     if (append.source.isAborted()) await state.prepareRetry(error, endpoint);
+  }
+
+  /** Resolves when the group of `append` answers a lookup. Until then, `append` would only stall the others. */
+  async #waitForGroup({ source }: Append, state: RetryState): Promise<void> {
+    const startTime = performance.now();
+    const request = { method: "HEAD", path: buildStreamPath(source.name), query: { incarnation: "true" } };
+    try {
+      await source.connection.sendRequest(
+        { ...request, signal: source.signal, requestClass: "retry" },
+        () => {},
+        state,
+      );
+    } catch (error) {
+      // The append reports its own refusals.
+      if (error instanceof RetryTimeoutError || source.isAborted()) throw error;
+    }
+    state.extendTimeout(performance.now() - startTime);
   }
 
   /** Its producer submits `append` again after its predecessors, and its retry timeout starts only then. */

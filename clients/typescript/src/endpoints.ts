@@ -19,8 +19,9 @@ const MAX_BUSY_SILENCE_MS = 1000;
  * - `write`: other writes, with their lookups.
  * - `read`: pages and metadata, which can wait for the object store.
  * - `long-running`: a healthy node answers these slowly, so they have the longest idle timeout.
+ * - `retry`: the lookups of appends that have timed out, whose groups may have no quorum.
  */
-export type RequestClass = "producer" | "write" | "read" | "long-running";
+export type RequestClass = "producer" | "write" | "read" | "long-running" | "retry";
 
 /** Grants permits in the order of the requests. */
 export class Semaphore {
@@ -66,6 +67,7 @@ export class Endpoint {
     producer: new Semaphore(MAX_OTHER_REQUEST_COUNT),
     write: new Semaphore(MAX_OTHER_REQUEST_COUNT),
     read: new Semaphore(MAX_OTHER_REQUEST_COUNT),
+    retry: new Semaphore(MAX_OTHER_REQUEST_COUNT),
     "long-running": new Semaphore(MAX_OTHER_REQUEST_COUNT),
   };
   /** The last time at which it has acknowledged an append. */

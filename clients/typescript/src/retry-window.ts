@@ -11,6 +11,8 @@ import { MAX_TIMER_DELAY_MS } from "./signals.js";
 const DECAY_TIME_MS = 2000;
 /** The approximate size of an append's headers. */
 const APPEND_OVERHEAD_BYTES = 256;
+/** Smaller appends are repeated at once. They share few requests, and even thousands have few bytes. */
+export const MIN_WAITING_BYTES = 1024;
 const MAX_SMALL_APPEND_BYTES = 4096;
 
 const getRequestBytes = (append: Append) => append.byteCount + APPEND_OVERHEAD_BYTES;

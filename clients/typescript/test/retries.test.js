@@ -252,6 +252,33 @@ for (const [producerCount, byteCount] of [
   });
 }
 
+for (const [stalledCount, byteCount] of [
+  [20, 40_000],
+  [20, 1 << 20],
+]) {
+  test(`a retry of ${byteCount} bytes does not wait for groups without a quorum`, TEST_OPTIONS, async () => {
+    let delayMs;
+    await runInVirtualTime(async () => {
+      const fetch = async (url) => {
+        // The healthy stream's requests are lost from 40 to 46 s.
+        const [startMs, endMs] = url.includes("healthy") ? [40_000, 46_000] : [1000, 150_000];
+        if (!url.includes("/v1/stream/")) return buildRefusal(404, "not_found");
+        return performance.now() >= startMs && performance.now() < endMs ? createGate() : buildSuccess();
+      };
+      const client = new Client({ endpoints, fetch, retryTimeoutMs: 200_000 });
+      const appendValue = async (name, startMs) => {
+        const producer = client.getStream(name).createProducer();
+        await new Promise((resolve) => setTimeout(resolve, startMs));
+        await producer.append(new Uint8Array(byteCount));
+      };
+      for (let index = 0; index < stalledCount; index++) appendValue(`${index}`, 1000).catch(() => {});
+      await appendValue("healthy", 40_000);
+      delayMs = performance.now() - 46_000;
+    });
+    assert.ok(delayMs < 20_000, `the healthy stream's append has taken ${delayMs} ms after the outage`);
+  });
+}
+
 for (const [attemptMs, expectedCount] of [
   [0, 2],
   [20_000, 4],

@@ -14,9 +14,15 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from ._barriers import PendingBarrier, register_barrier, start_barrier
-from ._cluster import POOL_SIZE, Cluster
+from ._cluster import POOL_SIZE, Cluster, logger
 from ._connection import Connection
-from ._errors import FINAL_REFUSAL_CODES, ResponseError, TailwaterError, build_response_error
+from ._errors import (
+    FINAL_REFUSAL_CODES,
+    ResponseError,
+    RetryTimeoutError,
+    TailwaterError,
+    build_response_error,
+)
 from ._protocol import (
     InvalidResponseError,
     build_stream_path,
@@ -33,7 +39,7 @@ from ._retry import (
     is_retryable,
     is_timeout,
 )
-from ._retry_window import SIZE_CLASS_BOUNDS, RetryWindow
+from ._retry_window import MIN_WAITING_BYTES, SIZE_CLASS_BOUNDS, RetryWindow
 from ._routing import Route
 from ._transport import Request, Response
 
@@ -337,8 +343,7 @@ class Batcher:
         except Exception as permanent_error:
             self._fail_append(append, permanent_error)
             return
-        # A closure must not wait behind uploads.
-        needs_capacity = is_timeout(error) and len(append.body) > 0
+        needs_capacity = is_timeout(error) and len(append.body) >= MIN_WAITING_BYTES
         if delay:
             self._retry_timers[append] = asyncio.get_running_loop().call_later(
                 delay, self._end_backoff, append, needs_capacity
@@ -357,9 +362,32 @@ class Batcher:
         if needs_capacity and append.retry_state and not self._cluster.is_closed:
             # An append that has failed in a queue is unsent, and must now keep its size.
             append.is_sent = True
-            self._get_retry_window(append).add_waiter(append, len(append.body), append.retry_state)
+            self._cluster.start_task(self._wait_for_group(append, append.retry_state))
         else:
             self._enqueue_append(append)
+
+    async def _wait_for_group(self, append: Append, state: RetryState) -> None:
+        """Lets `append` enter its window when its group answers a lookup, so that it stalls no others."""
+        connection, start_time = append.head.connection, time.monotonic()
+        target = f"{build_stream_path(connection.name)}?incarnation=true"
+        try:
+            await connection.send_request(
+                Request("HEAD", target, {}, request_class="retry"), lambda *_: None, state
+            )
+        except asyncio.CancelledError as error:
+            self._retry_append(append, error, None)
+            return
+        except RetryTimeoutError as error:
+            self._fail_append(append, error)
+            return
+        except Exception as error:
+            # The append reports its own refusals.
+            logger.debug("the lookup of stream %r has failed: %r", connection.name, error)
+        state.start_time += time.monotonic() - start_time
+        if self._cluster.is_closed:
+            self._enqueue_append(append)
+        else:
+            self._get_retry_window(append).add_waiter(append, len(append.body), state)
 
     def _fail_append(self, append: Append, error: Exception) -> None:
         append.error = error

@@ -17,6 +17,8 @@ from ._retry import RetryState
 T = TypeVar("T")
 
 MIN_WINDOW_BYTES = 64 * 1024
+# Smaller appends are repeated at once. They share few requests, and even thousands have few bytes.
+MIN_WAITING_BYTES = 1024
 # The appends between two of these sizes have their own window, so that a small one does not wait for uploads.
 SIZE_CLASS_BOUNDS = (4 * 1024, 64 * 1024)
 # The time constant with which acknowledged bytes stop counting. No attempt has a shorter timeout.
