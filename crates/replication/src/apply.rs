@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use tailwater_streams::{Applied, LogRecord, PREFETCH_BATCH_LENGTH, RowMiss};
+use tailwater_streams::{Applied, Command, LogRecord, PREFETCH_BATCH_LENGTH, RowMiss};
 use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{LogIndex, LogPosition, Payload};
 
@@ -42,6 +42,8 @@ pub(crate) struct ApplyProgress {
     is_receiving_entries: bool,
     /// Stops this replica until a restart. Skipping the entry could diverge, and a panic would stop all groups.
     has_undecodable_entry: bool,
+    /// Whether the current batch has applied a seal that this replica proposed.
+    has_applied_own_seal: bool,
     /// This replica's part of the shard's total; see [`Group::account_unapplied_bytes`].
     unapplied_bytes: usize,
 }
@@ -106,9 +108,16 @@ impl Group {
             && self.replica.get_log().get_byte_count() < FOLLOWER_BATCH_BYTES
     }
 
-    /// Applies up to `max_entry_count` entries. Returns true if it stopped only because of that limit.
+    /// Applies up to `max_entry_count` entries. Returns true if it stopped only because of that limit, or if the group
+    /// has messages to send.
     pub(crate) fn apply_entries(&mut self, max_entry_count: usize, context: &mut Context) -> bool {
-        let has_more_work = self.apply_batch(max_entry_count, context);
+        let mut has_more_work = self.apply_batch(max_entry_count, context);
+        // The upload waits for this comparison. The heartbeat makes the followers apply the seal.
+        if std::mem::take(&mut self.apply.has_applied_own_seal) && self.replica.is_leader() {
+            self.replica.request_heartbeat();
+            self.start_due_comparison(context);
+            has_more_work = true;
+        }
         self.account_unapplied_bytes(context);
         has_more_work
     }
@@ -301,6 +310,7 @@ impl Group {
                     let is_accepted = self.publish_event(applied, context);
                     if is_accepted {
                         self.end_tails_of_lost_streams(&record.command, context);
+                        self.apply.has_applied_own_seal |= matches!(record.command, Command::Seal { .. });
                     }
                     if let Some(proposal_id) = proposal_id {
                         let result =

@@ -145,7 +145,7 @@ impl Group {
         verified_end.unwrap_or_default().max(header.first_uncommitted_segment)
     }
 
-    /// Runs with a leader's heartbeat, whose packets the requests share.
+    /// Runs with a leader's heartbeat, whose packets the requests share. A seal causes a heartbeat.
     pub(crate) fn start_due_comparison(&mut self, context: &mut Context) {
         let (now, own_node) = (context.now, context.config.node_id);
         let interval = context.config.state_check_interval;

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::heartbeat_wait::HeartbeatWait;
 use crate::{TieringContext, TieringHost};
 
+/// A shorter `flush_interval` shortens it by up to half.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_GROUPS: usize = 64;
 const OBJECTS_PER_PASS: usize = 16;
@@ -52,7 +53,7 @@ pub(crate) async fn confirm_objects(host: &impl TieringHost, context: &Arc<Tieri
     let mut retries = FxHashMap::<(GroupId, PassKind), Retry>::default();
     let mut heartbeat_wait = HeartbeatWait::default();
     loop {
-        sleep(POLL_INTERVAL).await;
+        sleep(context.config.get_flush_interval().clamp(POLL_INTERVAL / 2, POLL_INTERVAL)).await;
         if host.is_bucket_suspected() {
             context.replicas.clear_confirmations();
             continue;

@@ -6,7 +6,7 @@ use tailwater_node::MemberChange;
 use tailwater_router::{ForkRequest, ProcedureError, RouteError, UnavailableCause};
 use tailwater_storage::RowStore;
 use tailwater_types::{Bytes, NodeId, Operation, StreamError};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Machine, run_test, wait_until};
 use crate::failover::build_append;
@@ -96,5 +96,26 @@ fn accept_appends_that_exceed_the_hot_budget_between_regular_checkpoints() {
             assert!(result.is_ok(), "append {index} got {result:?}");
             sleep(Duration::from_millis(5)).await;
         }
+    });
+}
+
+#[test]
+fn trim_within_a_second_with_a_flush_interval_of_100_ms() {
+    run_test(async |mut launcher| {
+        launcher.flush_interval = Duration::from_millis(100);
+        let (_machines, processes) = launcher.create_cluster().await;
+        let router = processes[0].wait_for_router().await;
+        sleep(Duration::from_secs(10)).await;
+        let mut delays = Vec::new();
+        for index in 0..30 {
+            // The pause varies the phases of the nodes' periodic tasks.
+            sleep(Duration::from_millis(37) * index as u32).await;
+            create_streams(&processes[0], index..index + 1).await;
+            router.submit_write(build_name(index), build_append(vec![b'x'])).await.unwrap();
+            let (name, start_time) = (build_name(index), Instant::now());
+            wait_until(async || router.inspect_stream(&name).await.unwrap().hot_range.is_empty()).await;
+            delays.push(start_time.elapsed());
+        }
+        assert!(delays.iter().all(|delay| delay.as_millis() <= 1000), "the trims took {delays:?}");
     });
 }

@@ -118,6 +118,17 @@ fn allow_an_upload_soon_after_the_seal_with_one_follower_down() {
 }
 
 #[test]
+fn allow_an_upload_without_waiting_for_the_periodic_heartbeat() {
+    for phase_ms in [0, 100, 200, 300, 400] {
+        let mut cluster = create_cluster(&[], 0);
+        cluster.advance_time(Duration::from_millis(phase_ms));
+        seal_first_segment(&mut cluster);
+        let delay = cluster.wait_until(|cluster| may_upload(cluster, 1));
+        assert!(delay <= Duration::from_millis(60), "the comparison took {delay:?} at phase {phase_ms} ms");
+    }
+}
+
+#[test]
 fn allow_an_upload_if_reports_lag_by_more_than_the_interval() {
     let mut cluster = create_cluster(&[], 0);
     let now = Rc::new(Cell::new(cluster.now));

@@ -3,6 +3,7 @@
 mod presence;
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -25,6 +26,8 @@ use crate::report::Reporter;
 
 /// A node that leads a moving group reports this many times as often.
 const MOVE_REPORT_FACTOR: u32 = 5;
+/// A `flush_interval` below one second shortens the report interval in proportion, down to this factor.
+const MIN_FLUSH_FACTOR: f64 = 0.1;
 /// A node offers its map to this many members in each report interval.
 const MAP_PUSH_BATCH_LENGTH: usize = 8;
 
@@ -184,7 +187,17 @@ impl ClusterAgent {
             let jitter = 0.75 + 0.25 * self.node.generate_random_fraction();
             let interval =
                 get_interval(&map).mul_f64(jitter) / if is_moving { MOVE_REPORT_FACTOR } else { 1 };
-            timeout(interval, self.cluster.report_requested.notified()).await.ok();
+            // A trim waits for a heartbeat with the upload, which the coordinator learns from a report.
+            let flush_factor = self.node.get_flush_interval().as_secs_f64().clamp(MIN_FLUSH_FACTOR, 1.0);
+            let short_interval = if is_moving { interval } else { interval.mul_f64(flush_factor) };
+            let mut request = pin!(self.cluster.report_requested.notified());
+            // The count of unanswered reports detects a partition, so it must grow at the usual rate.
+            if timeout(short_interval, &mut request).await.is_err()
+                && short_interval < interval
+                && self.cluster.unanswered_report_count.load(Ordering::Relaxed) > 0
+            {
+                timeout(interval - short_interval, request).await.ok();
+            }
         }
     }
 

@@ -23,6 +23,7 @@ const FORMAT: FileFormat = FileFormat { magic: *b"TWLN", version: 2, corruption_
 /// Has only the heartbeat chain, without [`Arbitration::stored_heartbeat`].
 const FORMAT_V1: FileFormat = FileFormat { version: 1, ..FORMAT };
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a new coordinator waits for a peer that is part of the session. Also the pause after a failed check.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 /// A peer in the session withholds its permit for up to a second after it has heard this node's previous run.
@@ -183,11 +184,9 @@ impl Arbitration<'_> {
                     remaining_time.saturating_sub(QUERY_TIMEOUT).max(LEADERSHIP_POLL_INTERVAL)
                 }
                 // A trim waits for a heartbeat, so the checks must keep up with the uploads.
-                (Ok(()), None) => self
-                    .service
-                    .node
-                    .get_flush_interval()
-                    .clamp(LEADERSHIP_POLL_INTERVAL, Arbiter::CHECK_INTERVAL),
+                (Ok(()), None) => {
+                    self.service.node.get_flush_interval().clamp(MIN_CHECK_INTERVAL, Arbiter::CHECK_INTERVAL)
+                }
             })
             .await;
         }
