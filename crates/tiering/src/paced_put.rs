@@ -80,9 +80,12 @@ impl HttpConnector for PacingConnector {
         if let Some(user_agent) = options.get_config_value(&ClientConfigKey::UserAgent) {
             builder = builder.user_agent(user_agent);
         }
-        // The read timeout is left out, because it would include the paced body.
+        // The read timeout is left out, and the total one is extended, because they include the paced body.
+        let set_total_timeout = |builder: ClientBuilder, timeout: Duration| {
+            builder.timeout(timeout.saturating_add(MAX_BODY_DURATION))
+        };
         for (key, set_timeout) in [
-            (ClientConfigKey::Timeout, ClientBuilder::timeout as fn(_, _) -> _),
+            (ClientConfigKey::Timeout, set_total_timeout as fn(_, _) -> _),
             (ClientConfigKey::ConnectTimeout, ClientBuilder::connect_timeout),
             (ClientConfigKey::PoolIdleTimeout, ClientBuilder::pool_idle_timeout::<Duration>),
         ] {
@@ -193,6 +196,32 @@ mod tests {
             futures::join!(store.put_opts(&path, Bytes::new().into(), options), read_head).0.unwrap_err();
         }
         assert!(matches!(&user_agents[..], [standard, paced] if standard == paced), "{user_agents:?}");
+    }
+
+    #[tokio::test]
+    async fn exclude_the_paced_body_from_the_configured_timeout() {
+        let directory = tempfile::tempdir().unwrap();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        // This installs the TLS provider.
+        let config = build_config(&listener);
+        build_object_store(&config).unwrap();
+        tokio::spawn(ObjectServer::open(directory.path()).unwrap().serve_listener(listener));
+        let client_options = ClientOptions::new().with_allow_http(true).with_no_system_certificates(true);
+        let store = object_store::aws::AmazonS3Builder::new()
+            .with_bucket_name("bucket")
+            .with_endpoint(config.endpoint.unwrap())
+            .with_access_key_id("test")
+            .with_secret_access_key("test")
+            .with_client_options(client_options.with_timeout(Duration::from_millis(100)))
+            .with_http_connector(PacingConnector { resolver: None })
+            .with_retry(object_store::RetryConfig { max_retries: 0, ..Default::default() })
+            .build()
+            .unwrap();
+        let (bytes, rate) = (Bytes::from(vec![0; 400_000]), AdjustableRate::default());
+        rate.set_bytes_per_second(1_000_000);
+        let mut options = PutOptions::default();
+        options.extensions.insert(rate.pace_body(bytes.clone()));
+        object_store::ObjectStore::put_opts(&store, &"object".into(), bytes.into(), options).await.unwrap();
     }
 
     #[tokio::test]
