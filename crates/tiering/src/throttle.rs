@@ -161,6 +161,30 @@ mod tests {
         assert!(refusal_count.get() < 120, "{refusal_count:?} refusals in 30 s");
     }
 
+    /// Expected to fail. See `journal/bugs/one-unreadable-object-throttles-all-reads.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a request for an intact object is delayed")]
+    async fn delay_no_other_object_for_many_that_are_always_refused() {
+        let (throttles, start_time) = (Throttles::default(), Instant::now());
+        let send_request = async |index: u64| {
+            let due_time = start_time + Duration::from_millis(5 * index);
+            sleep_until(due_time).await;
+            let is_unreadable = !index.is_multiple_of(4);
+            let name = if is_unreadable { format!("unreadable-{}", index % 40) } else { index.to_string() };
+            let path = Path::from(name);
+            let send_time = throttles.wait_for_turn(Some(&path)).await;
+            if let Some(send_time) = send_time.filter(|_| is_unreadable) {
+                throttles.record_throttling(Some(&path), send_time);
+            }
+            // The first refusal of each object may slow down all requests.
+            if !is_unreadable && due_time >= start_time + Duration::from_secs(60) {
+                let is_punctual = send_time.is_some_and(|time| time < due_time + Duration::from_millis(100));
+                assert!(is_punctual, "a request for an intact object is delayed");
+            }
+        };
+        (0..18_000).map(&send_request).collect::<FuturesUnordered<_>>().count().await;
+    }
+
     /// Offers 350 requests a second to a store that accepts 60, until its limit ends after a minute.
     #[tokio::test(start_paused = true)]
     async fn settle_near_the_limit_of_the_store_and_recover() {
