@@ -11,7 +11,8 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tailwater_types::{
-    Answer, ForkStep, GroupId, MAX_PENDING_TASK_COUNT, Operation, PendingTasks, Query, UnixMillis,
+    Answer, ForkStep, GroupId, MAX_PENDING_TASK_COUNT, Operation, PendingTasks, PinRelease, Query, StreamId,
+    UnixMillis,
 };
 
 use crate::RouterHandle;
@@ -44,7 +45,10 @@ impl<T: 'static> PassQueue<T> {
         self.waiting_groups.extend(self.running_groups.insert(group).then_some(group));
     }
 
-    fn start_passes<Pass: Future<Output = T> + 'static>(&mut self, build_pass: impl Fn(GroupId) -> Pass) {
+    fn start_passes<Pass: Future<Output = T> + 'static>(
+        &mut self,
+        mut build_pass: impl FnMut(GroupId) -> Pass,
+    ) {
         while self.passes.len() < MAX_ACTIVE_GROUP_COUNT
             && let Some(group) = self.waiting_groups.pop_front()
         {
@@ -66,6 +70,13 @@ struct TimerPassResult {
     has_releases: bool,
 }
 
+/// The queued releases that have unpinned all their ancestors, by index, source and fork. At most one page.
+type FinishedReleases = FxHashSet<(u64, StreamId, StreamId)>;
+
+fn get_release_key((index, release): &(u64, PinRelease)) -> (u64, StreamId, StreamId) {
+    (*index, release.source.stream_id, release.fork.stream_id)
+}
+
 /// Performs the pending tasks of the groups that one worker leads.
 #[derive(Default)]
 pub struct PendingTaskRunner {
@@ -74,7 +85,9 @@ pub struct PendingTaskRunner {
     pass_counts: BTreeMap<GroupId, u64>,
     timer_passes: PassQueue<TimerPassResult>,
     /// Separate from the timers, because a release can wait for another group.
-    release_passes: PassQueue<()>,
+    release_passes: PassQueue<FinishedReleases>,
+    /// The result of each group's last pass, if a failed release has kept finished ones in the queue.
+    finished_releases: BTreeMap<GroupId, FinishedReleases>,
 }
 
 impl PendingTaskRunner {
@@ -93,6 +106,7 @@ impl PendingTaskRunner {
                 self.pass_counts.insert(group, pass_counts.get(&group).copied().unwrap_or(0));
                 self.timer_passes.request_pass(group);
             }
+            self.finished_releases.retain(|group, _| self.pass_counts.contains_key(group));
         }
         self.timer_passes.start_passes(|group| {
             let is_full =
@@ -107,15 +121,19 @@ impl PendingTaskRunner {
                 self.release_passes.request_pass(group);
             }
         }
-        self.release_passes.start_passes(|group| release_pins(router.clone(), group));
+        self.release_passes.start_passes(|group| {
+            release_pins(router.clone(), group, self.finished_releases.remove(&group).unwrap_or_default())
+        });
     }
 
     /// Advances the releases. Call it in every turn, because a cascade takes one step for each ancestor.
     #[inline]
     pub fn poll_releases(&mut self, context: &mut Context<'_>) {
         while !self.release_passes.passes.is_empty()
-            && self.release_passes.poll_finished_pass(context).is_some()
-        {}
+            && let Some((group, releases)) = self.release_passes.poll_finished_pass(context)
+        {
+            self.finished_releases.extend((!releases.is_empty()).then_some((group, releases)));
+        }
     }
 }
 
@@ -146,25 +164,38 @@ async fn check_timers(router: RouterHandle, group: GroupId, lookback_ms: u64) ->
 }
 
 /// Unpins the queued releases page by page, and drops the prefix that succeeded from the queue.
-async fn release_pins(router: RouterHandle, group: GroupId) {
+/// Skips `finished_releases`, and returns the next pass's.
+async fn release_pins(
+    router: RouterHandle,
+    group: GroupId,
+    mut finished_releases: FinishedReleases,
+) -> FinishedReleases {
     while let Ok(Answer::Releases(releases)) = router.submit_query(group, Query::ListReleases).await {
         // A delay would let a long queue fall behind, and a full page already shares its raises.
         let delay = if releases.len() < MAX_PENDING_TASK_COUNT { FENCE_DELAY } else { 0 };
         let mut fences = FxHashMap::default();
-        let unpins = releases.iter().map(|(_, release)| {
-            let fence = release.raises_fence.then(|| {
+        let unpins = releases.iter().map(|entry @ (_, release)| {
+            let (router, is_finished) = (&router, finished_releases.contains(&get_release_key(entry)));
+            let fence = (release.raises_fence && !is_finished).then(|| {
                 let entry = fences.entry((&release.source.name, release.source.stream_id));
                 entry.or_insert_with(|| router.fence_late_pins(release, delay).shared()).clone()
             });
-            async {
+            async move {
+                if is_finished {
+                    return Ok(None);
+                }
                 OptionFuture::from(fence).await.transpose()?;
                 router.unpin_ancestors(release.clone()).await
             }
         });
-        let mut missing_sources =
-            stream::iter(join_all(unpins).await.into_iter().map_while(Result::ok).fuse())
-                .map(|missing_source| router.filter_queued_source(missing_source))
-                .buffered(MAX_CONCURRENT_SEARCH_COUNT);
+        let results = join_all(unpins).await;
+        finished_releases = (releases.iter().zip(&results))
+            .filter(|(_, result)| matches!(result, Ok(None)))
+            .map(|(entry, _)| get_release_key(entry))
+            .collect();
+        let mut missing_sources = stream::iter(results.into_iter().map_while(Result::ok).fuse())
+            .map(|missing_source| router.filter_queued_source(missing_source))
+            .buffered(MAX_CONCURRENT_SEARCH_COUNT);
         // One cascade at a time, so that the releases of one chain visit each ancestor once.
         let (mut released_count, mut visited_streams) = (0, FxHashSet::default());
         while let Some(Ok(missing_source)) = missing_sources.next().await {
@@ -173,11 +204,12 @@ async fn release_pins(router: RouterHandle, group: GroupId) {
             }
             released_count += 1;
         }
-        let Some((index, release)) = releases[..released_count].last() else { return };
-        // After a failure, the next pass repeats the releases.
+        let Some((index, release)) = releases[..released_count].last() else { break };
         let completion = router.execute_step(&release.fork.name, ForkStep::CompleteReleases(index + 1)).await;
+        finished_releases.retain(|(finished_index, ..)| completion.is_err() || finished_index > index);
         if completion.is_err() || released_count < MAX_PENDING_TASK_COUNT {
-            return;
+            break;
         }
     }
+    finished_releases
 }

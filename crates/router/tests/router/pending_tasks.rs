@@ -228,3 +228,50 @@ fn repeat_a_refused_read_of_the_pin_fence_within_its_pass() {
     }
     assert!(pass_count == 1 && fence_read_count > 1, "{fence_read_count} reads in {pass_count} passes");
 }
+
+#[test]
+fn repeat_no_unpin_behind_a_release_that_fails() {
+    let (mut harness, mut runner) = (Harness::new(), PendingTaskRunner::default());
+    let build_release = |(index, source): (u64, &str)| {
+        let [source, fork] = [source, "fork"]
+            .map(|name| Incarnation { name: build_name(name), stream_id: StreamId(index + 1) });
+        (index, PinRelease { source, fork, raises_fence: false })
+    };
+    let releases: Vec<_> = (0..).zip(["blocked", "free"]).map(build_release).collect();
+    let (mut pass_count, mut unpin_count, mut completed_end) = (0, 0, None);
+    for time_ms in (0..30_000).step_by(20) {
+        runner.handle_tick(Duration::from_millis(time_ms), &harness.router, || vec![GROUP]);
+        runner.poll_releases(&mut Context::from_waker(Waker::noop()));
+        for sent in harness.take_requests() {
+            let answer = match &sent.request {
+                Request::Query(query) if **query == Query::ListReleases => {
+                    pass_count += 1;
+                    Answer::Releases(if completed_end.is_none() { releases.clone() } else { Vec::new() })
+                }
+                Request::Write(command) if command.name.as_str() == "blocked" && time_ms < 20_000 => {
+                    harness.send_reply(&sent, Reply::Refused(Unavailability::GroupOverloaded));
+                    continue;
+                }
+                Request::Write(command) => {
+                    unpin_count += usize::from(command.name.as_str() == "free");
+                    if let Operation::Fork(step) = &command.operation
+                        && let ForkStep::CompleteReleases(end) = **step
+                    {
+                        completed_end = Some((end, time_ms >= 20_000));
+                    }
+                    let outcome = Outcome::Fork(ForkOutcome::Done);
+                    harness.send_reply(
+                        &sent,
+                        Reply::Applied { outcome, index: LogIndex(1), feedback: Default::default() },
+                    );
+                    continue;
+                }
+                _ => Answer::PendingTasks(PendingTasks { has_releases: true, timers: Vec::new() }),
+            };
+            harness.send_reply(&sent, Reply::Answer(Box::new(answer)));
+        }
+        harness.advance_time(20);
+    }
+    assert!(pass_count > 3 && unpin_count == 1, "{unpin_count} unpins in {pass_count} passes");
+    assert_eq!(completed_end, Some((2, true)));
+}
