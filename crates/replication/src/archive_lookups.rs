@@ -3,7 +3,7 @@
 //! All requests for one name share a lookup, and continue in their order of arrival. A request that waits here has had
 //! no effect, so it can be refused at any time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -130,8 +130,10 @@ struct RunningLookup {
     /// Each with the term in which it was accepted. Never empty.
     requests: Vec<(Option<Term>, LookupRequest)>,
     byte_count: usize,
-    /// Whether the job waits for the object store.
+    /// Whether the job waits for the object store, or for the memory for its record.
     is_cold: bool,
+    /// The memory for the record, if the lookup is repeated because that did not fit.
+    record_reservation: Option<Reservation>,
     _guard: CancellationGuard,
 }
 
@@ -140,12 +142,14 @@ pub(crate) struct ArchiveLookups {
     lookups: BTreeMap<LookupKey, RunningLookup>,
     last_number: u64,
     record_budget: Budget,
+    /// The lookups whose record did not fit in `record_budget`, with its size.
+    deferred_tickets: VecDeque<(LookupTicket, usize)>,
 }
 
 impl ArchiveLookups {
     pub(crate) fn new(config: &ShardConfig) -> Self {
         let record_budget = Budget::new(config.unsaved_budget_bytes / RECORD_BUDGET_DIVISOR);
-        Self { lookups: BTreeMap::new(), last_number: 0, record_budget }
+        Self { lookups: BTreeMap::new(), last_number: 0, record_budget, deferred_tickets: VecDeque::new() }
     }
 
     /// Returns `None` if the lookup is cancelled.
@@ -154,11 +158,12 @@ impl ArchiveLookups {
         self.lookups.remove(&id.key)
     }
 
-    /// A record of a usual size is part of each request's overhead, so larger ones cannot get it refused.
-    fn share_lookup(&self, lookup: ArchiveLookup) -> Result<Arc<SharedLookup>, StoredReadFailure> {
+    /// A record of a usual size is part of each request's overhead, so larger ones cannot delay it.
+    /// Fails with the size of a record that does not fit.
+    fn share_lookup(&self, lookup: ArchiveLookup) -> Result<Arc<SharedLookup>, usize> {
         let reserve_bytes = |byte_count: usize| {
             let byte_count = byte_count.min(self.record_budget.get_capacity_bytes());
-            self.record_budget.try_reserve_bytes(byte_count).ok_or(StoredReadFailure::Overloaded)
+            self.record_budget.try_reserve_bytes(byte_count).ok_or(byte_count)
         };
         let large_record = lookup.record.as_ref().filter(|record| record.len() > OVERHEAD_BYTES);
         let reservation = large_record.map(|record| reserve_bytes(record.len())).transpose()?;
@@ -185,7 +190,11 @@ pub struct LookupTicket {
 impl LookupTicket {
     /// Returns the argument of [`Shard::begin_cold_wait`].
     pub fn get_job_id(&self) -> StoredJobId {
-        StoredJobId(JobKey::Lookup(LookupId { key: (self.group, self.name.clone()), number: self.number }))
+        StoredJobId(JobKey::Lookup(self.get_lookup_id()))
+    }
+
+    fn get_lookup_id(&self) -> LookupId {
+        LookupId { key: (self.group, self.name.clone()), number: self.number }
     }
 }
 
@@ -229,7 +238,14 @@ impl Group {
             let (cancellation, guard) = Cancellation::create_pair();
             let ticket = LookupTicket { group: self.id, name, min_version, client_id, cancellation, number };
             context.output.start_job(Job::LookUpArchive(ticket));
-            RunningLookup { number, requests: Vec::new(), byte_count: 0, is_cold: false, _guard: guard }
+            RunningLookup {
+                number,
+                requests: Vec::new(),
+                byte_count: 0,
+                is_cold: false,
+                record_reservation: None,
+                _guard: guard,
+            }
         });
         lookup.requests.push((self.get_led_term(), request));
         lookup.byte_count += charge.size;
@@ -315,24 +331,48 @@ impl Shard {
         }
     }
 
+    /// Repeats the lookups whose records fit now, in their order.
+    pub(crate) fn repeat_deferred_lookups(&mut self) {
+        let ArchiveLookups { lookups, record_budget, deferred_tickets, .. } =
+            &mut self.context.archive_lookups;
+        deferred_tickets.retain(|(ticket, _)| !ticket.cancellation.is_cancelled());
+        while let Some(&(_, record_bytes)) = deferred_tickets.front()
+            && let Some(reservation) = record_budget.try_reserve_bytes(record_bytes)
+            && let Some((ticket, _)) = deferred_tickets.pop_front()
+        {
+            // Only a cancelled lookup is absent or replaced.
+            if let Some(lookup) = lookups.get_mut(&ticket.get_lookup_id().key) {
+                lookup.record_reservation = Some(reservation);
+                self.context.output.start_job(Job::LookUpArchive(ticket));
+            }
+        }
+    }
+
     /// Completes a [`Job::LookUpArchive`].
     pub fn complete_archive_lookup(
         &mut self,
         ticket: LookupTicket,
         result: Result<ArchiveLookup, StoredReadFailure>,
     ) {
-        let (LookupTicket { group, name, number, .. }, context) = (ticket, &mut self.context);
-        let Some(lookup) =
-            context.archive_lookups.take_lookup(&LookupId { key: (group, name.clone()), number })
-        else {
-            return;
+        let (id, context) = (ticket.get_lookup_id(), &mut self.context);
+        let Some(mut lookup) = context.archive_lookups.take_lookup(&id) else { return };
+        lookup.record_reservation = None;
+        let result = result.map(|mut result| {
+            context.machines.omit_deleted_record(ticket.group, &ticket.name, &mut result);
+            context.archive_lookups.share_lookup(result)
+        });
+        let result = match result {
+            Ok(Ok(result)) => Ok(result),
+            // The requests wait in the cold pools, so that they delay no others.
+            Ok(Err(record_bytes)) => {
+                context.archive_lookups.lookups.insert(id.key.clone(), lookup);
+                context.archive_lookups.deferred_tickets.push_back((ticket, record_bytes));
+                return self.begin_cold_lookup(id);
+            }
+            Err(failure) => Err(context.resolve_failure(ticket.group, failure)),
         };
+        let LookupTicket { group, name, .. } = ticket;
         let group = self.groups.mark_ready(group).expect("groups are never dropped");
-        let result =
-            result.map_err(|failure| context.resolve_failure(group.id, failure)).and_then(|mut lookup| {
-                context.machines.omit_deleted_record(group.id, &name, &mut lookup);
-                context.archive_lookups.share_lookup(lookup)
-            });
         if result.is_err() && group.get_led_term().is_some() {
             group.record_delayed_requests(&[name], false, context);
         }

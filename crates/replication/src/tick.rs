@@ -53,6 +53,7 @@ impl Shard {
         }
         self.check_subscribers();
         self.extend_stored_attempts();
+        self.repeat_deferred_lookups();
         self.groups.visit_due(now, |group| {
             group.handle_timers(&mut self.context);
             true

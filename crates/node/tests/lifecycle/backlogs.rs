@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use tailwater_node::MemberChange;
+use futures::future::try_join_all;
+use tailwater_node::{Budgets, MemberChange};
 use tailwater_router::{ForkRequest, ProcedureError, RouteError, UnavailableCause};
 use tailwater_storage::RowStore;
-use tailwater_types::{Bytes, NodeId, Operation, StreamError};
+use tailwater_types::{Bytes, GroupId, NodeId, Operation, Outcome, ProducerTuple, StreamError};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Machine, run_test, wait_until};
 use crate::failover::build_append;
+use crate::store_binding::connect_faulty_store;
 use crate::{build_name, create_streams};
 
 #[test]
@@ -117,5 +119,48 @@ fn trim_within_a_second_with_a_flush_interval_of_100_ms() {
             delays.push(start_time.elapsed());
         }
         assert!(delays.iter().all(|delay| delay.as_millis() <= 1000), "the trims took {delays:?}");
+    });
+}
+
+#[test]
+fn accept_burst_for_archived_streams_whose_records_exceed_their_budget() {
+    const STREAM_COUNT: usize = 60;
+    run_test(async |mut launcher| {
+        launcher.lifecycle.archive_delay = Duration::from_secs(8);
+        launcher.lifecycle.archive_cache_bytes = Some(0);
+        let store = connect_faulty_store(&mut launcher);
+        let machines = [(); 3].map(|()| Machine::default());
+        let processes = launcher.start_nodes(&machines);
+        processes[0].node.initialize_cluster(1, Some(3)).await.unwrap();
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        let router = processes[0].wait_for_router().await;
+        // Each record has about 8 KB.
+        for producer_index in 0..100 {
+            let appends = (0..STREAM_COUNT).map(|index| {
+                let Operation::Append(mut append) = build_append("x") else { unreachable!() };
+                let id = format!("{producer_index:064}").into();
+                append.producer = Some(ProducerTuple { id, epoch: 0, sequence: 0 });
+                router.submit_write(build_name(index), Operation::Append(append))
+            });
+            try_join_all(appends).await.unwrap();
+        }
+        let get_archive = || processes[0].node.open_view(GroupId(0))?.get_header()?.archive.clone();
+        wait_until(async || {
+            get_archive().is_some_and(|archive| archive.archived_count == STREAM_COUNT as u64)
+        })
+        .await;
+        // A third of it is for records.
+        let budgets = Budgets { unsaved_bytes: 600 << 10, ..processes[0].node.get_config().get_budgets() };
+        drop(processes);
+        launcher.tuning.budgets = Some(budgets);
+        let processes = launcher.start_nodes(&machines);
+        sleep(Duration::from_secs(10)).await;
+        store.state.lock().latency = Duration::from_millis(50);
+        let router = processes[0].wait_for_router().await;
+        let appends =
+            (0..STREAM_COUNT).map(|index| router.submit_write(build_name(index), build_append("y")));
+        for outcome in try_join_all(appends).await.unwrap() {
+            assert!(matches!(outcome, Outcome::Appended(_)), "{outcome:?}");
+        }
     });
 }
