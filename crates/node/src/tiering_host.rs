@@ -144,6 +144,13 @@ impl TieringHost for WorkerTieringHost<'_> {
         receiver.await.ok()?
     }
 
+    async fn needs_exhausted_follower(&self, group: GroupId) -> bool {
+        self.node
+            .workers
+            .call_owner(group, |sender| WorkerRequest::NeedsExhaustedFollower(group, sender))
+            .await
+    }
+
     fn get_peer_retention_ms(&self) -> u64 {
         self.retention.get_effective_ms()
     }

@@ -51,6 +51,7 @@ pub enum WorkerRequest {
     FindLedClusterMetadata(Sender<Option<(Term, ClusterMetadata)>>),
     ReportLedGroups(Sender<LedGroupReport>),
     ReadGroupTime(GroupId, Sender<Option<GroupTime>>),
+    NeedsExhaustedFollower(GroupId, Sender<bool>),
     ListGroupStatuses(Sender<Vec<GroupStatus>>),
     SummarizeShard(Sender<ShardSummary>),
     GetHealth(Sender<ShardHealth>),

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailwater_budget::{Budget, Reservation};
+use tailwater_raft::has_quorum;
 use tailwater_streams::Command;
 use tailwater_streams::archive::{ArchiveCommand, ArchiveLookup, ArchiveVersion};
 use tailwater_types::limits::{REQUEST_TIMEOUT, SMALL_BODY_BYTES};
@@ -289,6 +290,20 @@ impl Group {
 }
 
 impl Shard {
+    /// Returns whether a follower without space for evictions would store them. It takes a group's entries unless the
+    /// voters with space form a quorum.
+    pub fn needs_exhausted_follower(&self, group: GroupId) -> bool {
+        let Context { config, condition, health, .. } = &self.context;
+        let has_space = |node| {
+            if node == config.node_id { !condition.is_full } else { health.can_acknowledge(node, group) }
+        };
+        self.groups.get(group).is_some_and(|group| {
+            let membership = group.replica.get_log().get_membership();
+            membership.voters.iter().any(|&node| health.is_disk_exhausted(node))
+                && !has_quorum(membership, has_space)
+        })
+    }
+
     /// Moves the requests of a lookup to the cold pools, and refuses those that do not fit.
     pub(crate) fn begin_cold_lookup(&mut self, id: LookupId) {
         let Some(lookup) = self.context.archive_lookups.take_lookup(&id) else { return };

@@ -70,6 +70,11 @@ pub trait TieringHost {
         None
     }
 
+    /// Returns whether the quorum of `group` needs a follower whose disk has no space for evictions.
+    fn needs_exhausted_follower(&self, _group: GroupId) -> impl Future<Output = bool> {
+        async { false }
+    }
+
     /// Returns whether the bucket may be rolled back, so that its objects can vanish with the return of its latest state.
     fn is_bucket_suspected(&self) -> bool {
         false

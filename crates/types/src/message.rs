@@ -209,6 +209,8 @@ pub struct Heartbeat {
     pub legacy_stop_time: Option<UnixMillis>,
     /// How long input has waited for the sender's workers without groups, which no acknowledgement shows.
     pub client_delay_ms: u16,
+    /// Whether the disk has no space for deletions and evictions.
+    pub is_disk_exhausted: bool,
 }
 
 /// Identifies one attempt of a request among those of its node.

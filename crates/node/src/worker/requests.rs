@@ -58,6 +58,9 @@ impl WorkerRequest {
             Self::FindLedClusterMetadata(sender) => send_reply(sender, shard.find_led_cluster_metadata()),
             Self::ReportLedGroups(sender) => send_reply(sender, report_led_groups(context)),
             Self::ReadGroupTime(group, sender) => send_reply(sender, shard.read_group_time(group)),
+            Self::NeedsExhaustedFollower(group, sender) => {
+                send_reply(sender, shard.needs_exhausted_follower(group))
+            }
             Self::ListGroupStatuses(sender) => send_reply(sender, shard.iter_group_statuses().collect()),
             Self::SummarizeShard(sender) => send_reply(sender, summarize_shard(context)),
             Self::GetHealth(sender) => send_reply(sender, shard.get_health()),

@@ -280,6 +280,36 @@ fn delay_evictions_while_disk_refuses_deletions() {
     });
 }
 
+#[test]
+fn delay_evictions_while_quorum_needs_follower_whose_disk_refuses_deletions() {
+    run_test(async |mut launcher| {
+        let machines = [(); 3].map(|()| Machine::default());
+        let processes = launcher.start_nodes(&machines);
+        processes[0].node.initialize_cluster(1, Some(3)).await.unwrap();
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(20)).await;
+        drop(processes);
+        launcher.lifecycle.archive_delay = Duration::from_secs(8);
+        let processes = launcher.start_nodes(&machines);
+        let limit_disks = async |machines: &[Machine], duration| {
+            let end_time = Instant::now() + duration;
+            while Instant::now() < end_time {
+                for machine in machines {
+                    let free_bytes = machine.rows.get_usage().live_bytes * 9 / 10;
+                    machine.disk.set_capacity(machine.disk.get_used_bytes() + free_bytes);
+                }
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        limit_disks(&machines[1..], Duration::from_secs(30)).await;
+        assert_eq!(count_archived_streams(&processes[0]), 0);
+        // The quorum then does not need node 3.
+        machines[1].disk.set_capacity(u64::MAX);
+        limit_disks(&machines[2..], Duration::from_secs(30)).await;
+        assert_eq!(count_archived_streams(&processes[0]), STREAM_COUNT as u64);
+    });
+}
+
 /// Expected to fail. See `journal/bugs/full-disk-stops-archive.md`.
 #[test]
 #[should_panic(expected = "idle streams stay on the full disk")]

@@ -75,6 +75,7 @@ impl Context {
             binary_id: self.config.binary_id,
             legacy_stop_time: self.condition.legacy_stop_time,
             client_delay_ms: self.health.heartbeats.max_client_delay_ms,
+            is_disk_exhausted: self.condition.is_disk_exhausted,
         }
     }
 }

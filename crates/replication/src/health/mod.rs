@@ -230,6 +230,10 @@ impl FailureDetector {
     pub(crate) fn is_full(&self, node: NodeId) -> bool {
         self.find_live_heartbeat(node).is_some_and(|heartbeat| heartbeat.is_full)
     }
+
+    pub(crate) fn is_disk_exhausted(&self, node: NodeId) -> bool {
+        self.find_live_heartbeat(node).is_some_and(|heartbeat| heartbeat.is_disk_exhausted)
+    }
 }
 
 fn get_usable_fitness(heartbeat: &Heartbeat) -> Fitness {

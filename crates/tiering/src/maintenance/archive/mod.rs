@@ -177,7 +177,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             is_preview: true,
         };
         if self.lacks_space_for_run()
-            || self.lacks_space_for_evictions()
+            || self.lacks_space_for_evictions().await
             || !self.has_idle_stream(policy).await?
         {
             return Ok(());
@@ -206,8 +206,10 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     }
 
     /// A restore is exempt, because only evictions limit the rows that it adds.
-    fn lacks_space_for_evictions(&self) -> bool {
-        self.context.is_disk_exhausted.load(Ordering::Relaxed) && !self.get_header().restore.is_partial()
+    async fn lacks_space_for_evictions(&self) -> bool {
+        !self.get_header().restore.is_partial()
+            && (self.context.is_disk_exhausted.load(Ordering::Relaxed)
+                || self.host.needs_exhausted_follower(self.led_group.group).await)
     }
 
     async fn has_idle_stream(&self, policy: SelectionPolicy) -> Result<bool> {
@@ -253,7 +255,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                     batch.push(eviction);
                 }
                 let _permit = self.limits.batches.acquire_slot().await;
-                if self.lacks_space_for_evictions() {
+                if self.lacks_space_for_evictions().await {
                     break 'scan;
                 }
                 self.require_access(required_access)?;
