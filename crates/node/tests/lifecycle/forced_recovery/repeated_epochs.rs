@@ -100,6 +100,8 @@ fn start_no_node_of_discarded_recovery_without_bucket_and_running_peer() {
 #[test]
 fn restart_recovered_nodes_during_store_outage() {
     run_test(async |mut launcher| {
+        // The reads during the outage need local copies.
+        launcher.hot_retention = Duration::from_secs(3600);
         let store = connect_faulty_store(&mut launcher);
         let (machine, survivor, _, _) = recover_backup_twice(&mut launcher, 0).await;
         let others = Default::default();
