@@ -310,9 +310,7 @@ fn delay_evictions_while_quorum_needs_follower_whose_disk_refuses_deletions() {
     });
 }
 
-/// Expected to fail. See `journal/bugs/full-disk-stops-archive.md`.
 #[test]
-#[should_panic(expected = "idle streams stay on the full disk")]
 fn archive_idle_streams_while_full_disk_stops_the_service_clock() {
     run_test(async |mut launcher| {
         launcher.lifecycle.archive_delay = Duration::from_secs(20);

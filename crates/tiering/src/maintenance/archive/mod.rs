@@ -11,7 +11,7 @@ mod revival;
 mod run_writer;
 mod scanner;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -42,6 +42,8 @@ const MAX_EVICTION_BYTES: usize = 32 << 10;
 struct ArchiverState {
     /// The start of the last search for idle streams that has succeeded.
     last_search: Option<Instant>,
+    /// The service times of the searches on a full disk, back to the last one that is `archive_delay` old.
+    full_disk_searches: VecDeque<(Instant, ServiceMillis)>,
     /// The markers below this count are purged.
     purged_marker_count: u64,
     /// The dead runs whose index pages are purged.
@@ -158,7 +160,20 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             return Ok(());
         };
         let delay_ms = u64::try_from(delay.as_millis()).unwrap_or(u64::MAX);
-        self.archive_streams(time, service_time.saturating_sub(delay_ms), WriteAccess::Delete).await?;
+        let mut max_last_use_time = service_time.saturating_sub(delay_ms);
+        // A full disk stops the service clock, and only evictions free it.
+        let searches = &mut state.full_disk_searches;
+        if self.context.is_disk_full.load(Ordering::Relaxed) {
+            searches.push_back((start_time, service_time));
+            let old_count = searches.partition_point(|(time, _)| start_time - *time >= delay);
+            if old_count > 0 {
+                searches.drain(..old_count - 1);
+                max_last_use_time = max_last_use_time.max(searches[0].1);
+            }
+        } else {
+            searches.clear();
+        }
+        self.archive_streams(time, max_last_use_time, WriteAccess::Delete).await?;
         state.last_search = Some(start_time);
         Ok(())
     }
