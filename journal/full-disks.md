@@ -145,7 +145,7 @@ would need, which is a few percent of a small disk and a few hundred MiB of a la
 |---|---|
 | Below twice the reserve | Drops its copies of uploaded bytes early |
 | Below the reserve | Hands over its leaderships. A group without a quorum of other nodes answers appends and creations with 503 `hot_budget_exhausted`. Reads, closures, deletions and uploads continue |
-| Below a quarter of the reserve, and below the size of the rows | As a leader, also refuses closures and deletions, and suspends evictions to the archive, which all take space until the next merge |
+| Below a quarter of the reserve, and below the size of the rows | As a leader, also refuses closures and deletions. Evictions to the archive wait if it leads, or its quorum needs it. All these take space until the next merge |
 | None at all, because another program has taken it | Waits with its writes, as on a hung disk, and continues when space is free |
 
 Add nodes or enlarge the disks; service returns without a restart. A node whose rows exceed 90% of the space available to them gives replicas to

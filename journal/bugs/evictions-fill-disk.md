@@ -11,6 +11,11 @@ and 69,332 streams were archived within a minute. Appends had not resumed by the
 
 **Cost.** The records of the streams that stay are uploaded again. A disk that another program keeps that full archives nothing.
 
-**What remains.** A leader with space does not wait for a follower without any, and a restore is exempt.
+**Second fix** (1211c892). A full follower stores a group's entries unless the voters with space form a quorum. Node heartbeats now say whether a disk refuses deletions, and the leader suspends evictions while it needs such a follower.
+That case was shown in the lifecycle test below, not on real processes.
 
-**Test.** `delay_evictions_while_disk_refuses_deletions` in `crates/node/tests/lifecycle/full_disks.rs` fails without the fix. It does not cover a run that ends early.
+Waiting only when no quorum has space for evictions was rejected, by reasoning: two full voters would then still fill the third. The cost is that those two archive nothing until one of the three gains space.
+
+**What remains.** A restore is exempt, and a follower of release 0.3 does not report its state. A follower that has dropped entries still takes the evictions among them once the quorum needs it.
+
+**Tests.** `delay_evictions_while_disk_refuses_deletions` and `delay_evictions_while_quorum_needs_follower_whose_disk_refuses_deletions` in `crates/node/tests/lifecycle/full_disks.rs` fail without their fixes. They do not cover a run that ends early.

@@ -23,3 +23,7 @@ Each refusal doubles the gap between all GETs (`throttle.rs`), and each damaged 
 **Cost.** A store with a real limit can refuse up to eight more requests a second for each method. More than eight objects that always get a plain `SlowDown` or 429 still slow down all.
 
 **Test.** `delay_no_other_object_for_one_that_is_always_refused` in `crates/tiering/src/throttle.rs` and `distinguish_throttling_from_a_lost_quorum` in `monitored_store.rs` fail without the fix. In the tester's script, 0 of 1,500 reads failed.
+
+**Tried for more than eight objects.** Up to 1,024 refused objects had throttles of their own, and one that never succeeded while others did no longer slowed down all. With 30 such objects in three quarters of 200 requests a second, intact ones were
+still delayed after a minute. Presumably the first refusals fill the shared queue, so that an object's throttle expires between its turns. Remembering refusals for longer would also exempt the objects of a store with a very low limit.
+The change was withdrawn. `delay_no_other_object_for_many_that_are_always_refused` is expected to fail.

@@ -16,6 +16,7 @@ before its first failure, so the next one repeated all later ones. Their lookups
 | c92e14af | 6 |
 | With the fix, and the other commits since then | 0 |
 
-**What remains.** A release that is refused for 5 s still makes the next pass repeat the later ones.
+**Second fix** (e6a66ede). A release that was refused for 5 s still made the next pass repeat the later ones. The leader now remembers which releases of the first page have unpinned all their ancestors, and skips them.
+That takes 24 bytes for each, up to 256 in a group. A new leader repeats them once. A release whose source is already removed is still repeated, because its cascade may not have ended.
 
-**Test.** `repeat_a_refused_read_of_the_pin_fence_within_its_pass` in `crates/router/tests/router/pending_tasks.rs` fails without the fix.
+**Tests.** `repeat_a_refused_read_of_the_pin_fence_within_its_pass` and `repeat_no_unpin_behind_a_release_that_fails` in `crates/router/tests/router/pending_tasks.rs` fail without their fixes.
