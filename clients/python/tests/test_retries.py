@@ -82,6 +82,37 @@ async def test_renew_and_close_beside_slow_requests(
         await operations
 
 
+async def test_renew_beside_producers_of_archived_streams(monkeypatch: pytest.MonkeyPatch) -> None:
+    # No timeout may release a connection.
+    monkeypatch.setattr(
+        _connection, "RetryState", lambda timeout: _retry.RetryState(timeout, attempt_timeout=600)
+    )
+    slow_requests: asyncio.Queue[httpx.Request] = asyncio.Queue()
+    has_renewed, release = asyncio.Event(), asyncio.Event()
+
+    async def delay_lookup(request: httpx.Request) -> None:
+        if "stream-keep-alive" in request.headers:
+            has_renewed.set()
+        if "archived" in request.url.path:
+            slow_requests.put_nowait(request)
+            await release.wait()
+
+    async with (
+        create_client(delay_lookup, policy=RetryPolicy(idle_timeout=600)) as client,
+        asyncio.timeout(60),
+    ):
+        producers = [client.get_stream(f"archived-{index}").create_producer() for index in range(100)]
+        appends = asyncio.gather(*(producer.append("question") for producer in producers))
+        for _ in range(_cluster.POOL_SIZE):
+            await slow_requests.get()
+        stream = client.get_stream("answer")
+        await stream.create(writer_timeout_seconds=1)
+        async with stream.create_producer():
+            await has_renewed.wait()
+        release.set()
+        await appends
+
+
 async def test_renew_stream_that_is_created_inside_block() -> None:
     has_checked, has_renewed = asyncio.Event(), asyncio.Event()
 

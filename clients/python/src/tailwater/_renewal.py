@@ -28,7 +28,7 @@ class Creation(NamedTuple):
 
 def build_renewal_request(name: str, headers: Mapping[str, str]) -> Request:
     return Request(
-        "POST", build_stream_path(name), {**headers, "stream-keep-alive": "true"}, request_class="producer"
+        "POST", build_stream_path(name), {**headers, "stream-keep-alive": "true"}, request_class="renewal"
     )
 
 
