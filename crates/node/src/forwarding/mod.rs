@@ -6,7 +6,7 @@
 //! as a link reset. See `journal/forwarding-grid.md`.
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +26,19 @@ const AVOIDANCE_DURATION: Duration = Duration::from_secs(1);
 /// A route that has become direct stays so for this long. In an overload, slow forwarders would otherwise cause link resets
 /// several times a second.
 const MIN_DIRECT_DURATION: Duration = Duration::from_secs(10);
+/// After a change of path, answers to delay probes are dropped for this long, in which the router repeats its reports.
+/// An answer vouches for all earlier reports, but on the new path it would overtake them, and the notice of the change too.
+pub(crate) const ANSWER_SUPPRESSION_DURATION: Duration = Duration::from_millis(400);
+
+/// Returns whether `message` is a [`Message::DelayProbeAnswer`], or forwards one.
+pub(crate) fn is_delay_probe_answer(message: &Message) -> bool {
+    match message {
+        Message::Forwarded(ForwardedMessage { content: ForwardedContent::Report(encoded), .. }) => {
+            matches!(codec::decode(encoded), Ok(Message::DelayProbeAnswer(_)))
+        }
+        _ => matches!(message, Message::DelayProbeAnswer(_)),
+    }
+}
 
 /// The links to the next hops.
 pub(crate) trait HopSender: Outbox {
@@ -41,6 +54,8 @@ struct Route {
     has_failed: bool,
     /// A message after this time makes the worker choose `forwarder` again.
     next_check_time: Duration,
+    /// See [`ANSWER_SUPPRESSION_DURATION`].
+    answer_suppression_end: Duration,
 }
 
 /// One remote worker's messages to this node.
@@ -142,10 +157,14 @@ impl Forwarding {
         ) {
             return hops.send(destination, message);
         }
+        let now = self.now;
         let route = match self.routes.get_mut(&destination) {
-            Some(route) if self.now <= route.next_check_time && !route.has_failed => route,
+            Some(route) if now <= route.next_check_time && !route.has_failed => route,
             _ => self.update_route(destination, hops),
         };
+        if now < route.answer_suppression_end && is_delay_probe_answer(&message) {
+            return;
+        }
         let Some(forwarder) = route.forwarder else { return hops.send(destination, message) };
         let encoded = codec::encode(&message).into();
         let content = if message.is_repeated_report() {
@@ -173,11 +192,13 @@ impl Forwarding {
         let current_forwarder = previous.as_ref().and_then(|route| route.forwarder);
         let forwarder = self.choose_forwarder(destination, current_forwarder, hops);
         let mut next_position = SequencePosition { run_id: self.run_id, session: 0, sequence: 0 };
+        let mut answer_suppression_end = Duration::ZERO;
         match previous {
             Some(route) if route.forwarder == forwarder && !route.has_failed => {
-                next_position = route.next_position
+                (next_position, answer_suppression_end) = (route.next_position, route.answer_suppression_end)
             }
             Some(route) => {
+                answer_suppression_end = self.now + ANSWER_SUPPRESSION_DURATION;
                 tracing::debug!(peer = %destination, ?forwarder, worker = self.worker, "changing the forwarder");
                 next_position.session = route.next_position.session + 1;
                 let content = ForwardedContent::Numbered(next_position.take_next(), Bytes::new());
@@ -190,7 +211,8 @@ impl Forwarding {
         }
         let has_become_direct = current_forwarder.is_some() && forwarder.is_none();
         let next_check_time = self.now + if has_become_direct { MIN_DIRECT_DURATION } else { Duration::ZERO };
-        let route = Route { forwarder, next_position, has_failed: false, next_check_time };
+        let route =
+            Route { forwarder, next_position, has_failed: false, next_check_time, answer_suppression_end };
         self.routes.entry(destination).or_insert(route)
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Waker;
 
-use tailwater_types::GroupId;
+use tailwater_types::{DelayProbe, DelayProbeAnswer, GroupId};
 
 use super::*;
 use crate::forwarding_grid::Grid;
@@ -144,5 +144,37 @@ fn leave_unready_forwarder_only_for_a_ready_one() {
     for unready_nodes in [&[first_forwarder, second_forwarder][..], &[]] {
         cluster.advance_source_clock(unready_nodes);
         assert_eq!(cluster.send_number(3), second_forwarder);
+    }
+}
+
+pub(crate) fn build_delay_probe_answer() -> Message {
+    let probe = DelayProbe { run_id: RunId(1), worker: 0, time_ms: 1 };
+    let run_id = Some(RunId(2));
+    Message::DelayProbeAnswer(DelayProbeAnswer {
+        probe,
+        worker: 0,
+        worker_count: 1,
+        unnamed_wait_ms: 0,
+        run_id,
+    })
+}
+
+#[test]
+fn send_no_answer_to_a_delay_probe_ahead_of_the_repeated_reports_on_a_new_route() {
+    let mut cluster = Cluster::new();
+    let is_answer_sent = |cluster: &mut Cluster, elapsed| {
+        let (forwarding, hops) = cluster.get_node(SOURCE);
+        forwarding.handle_tick(forwarding.now + elapsed, forwarding.topology.clone(), hops);
+        forwarding.send_message(DESTINATION, build_delay_probe_answer(), hops);
+        hops.messages.drain(..).any(|(_, message)| is_delay_probe_answer(&message))
+    };
+    assert!(is_answer_sent(&mut cluster, Duration::ZERO));
+    // The second failure makes the route direct.
+    for _ in 0..2 {
+        let forwarder = cluster.send_number(1);
+        cluster.get_node(SOURCE).1.unreachable_nodes.push(forwarder);
+        assert!(!is_answer_sent(&mut cluster, Duration::ZERO));
+        assert!(!is_answer_sent(&mut cluster, ANSWER_SUPPRESSION_DURATION / 2));
+        assert!(is_answer_sent(&mut cluster, ANSWER_SUPPRESSION_DURATION / 2));
     }
 }

@@ -18,7 +18,7 @@ use tailwater_types::{
 };
 
 use self::path::{Path, PathAction};
-use crate::forwarding::HopSender;
+use crate::forwarding::{ANSWER_SUPPRESSION_DURATION, HopSender, is_delay_probe_answer};
 use crate::local_node::LocalNode;
 use crate::relay_payload::{Body, Envelope};
 use crate::{AddressBook, Event, Mailboxes, MessageDispatcher, PeerSender, RelayedOrder};
@@ -211,6 +211,7 @@ impl<S: PeerSender> RelayingSender<S> {
         tracing::info!(peer = %node, relay = relay.map(|relay| relay.0), worker = self.worker, "changing the path to a peer");
         self.session_count += 1;
         let path = self.paths.get_mut(&node).expect("an action belongs to a path");
+        path.answer_suppression_end = self.now + ANSWER_SUPPRESSION_DURATION;
         match relay {
             Some(relay) => {
                 path.start_session(relay, self.session_count, self.now);
@@ -284,10 +285,15 @@ impl<S: PeerSender> RelayingSender<S> {
 impl<S: PeerSender> Outbox for RelayingSender<S> {
     fn send(&mut self, destination: NodeId, message: Message) {
         if message.is_repeated_report()
-            && let Some(session) = self.paths.get(&destination).and_then(|path| path.session)
+            && let Some(path) = self.paths.get(&destination)
         {
-            let body = Body::Report(codec::encode(&message).into());
-            return self.send_body(destination, Some(session.relay), self.worker, body);
+            if self.now < path.answer_suppression_end && is_delay_probe_answer(&message) {
+                return;
+            }
+            if let Some(session) = path.session {
+                let body = Body::Report(codec::encode(&message).into());
+                return self.send_body(destination, Some(session.relay), self.worker, body);
+            }
         }
         let encode = |message| codec::encode(&message);
         self.send_on_path(destination, message, encode, |transport, message| {
@@ -392,6 +398,35 @@ mod tests {
     fn deliver_pings_and_pongs_ahead_of_earlier_relayed_messages() {
         assert_overtaking(Message::Ping { worker: 0 });
         assert_overtaking(Message::Pong { worker: 0, run_id: RunId(1) });
+    }
+
+    /// Returns whether `sender` passes `message` for node 2 to its transport.
+    fn is_sent(sender: &mut RelayingSender<Vec<(NodeId, Message)>>, message: &Message) -> bool {
+        sender.transport.clear();
+        sender.send(NodeId(2), message.clone());
+        !sender.transport.is_empty()
+    }
+
+    #[test]
+    fn send_no_answer_to_a_delay_probe_ahead_of_the_repeated_reports_on_a_new_path() {
+        let answer = crate::forwarding::tests::build_delay_probe_answer();
+        let forwarded_answer = Message::Forwarded(tailwater_types::ForwardedMessage {
+            source: NodeId(4),
+            destination: NodeId(2),
+            worker: 0,
+            content: tailwater_types::ForwardedContent::Report(codec::encode(&answer).into()),
+        });
+        let report = Message::DelayedRequests { group: GroupId(0), is_write: true, names: Vec::new() };
+        let (mut sender, messages) = (create_sender(), [answer, forwarded_answer, report]);
+        assert_eq!(messages.each_ref().map(|message| is_sent(&mut sender, message)), [true; 3]);
+        for relay in [Some(NodeId(3)), None] {
+            sender.change_path(NodeId(2), relay);
+            sender.now += ANSWER_SUPPRESSION_DURATION / 2;
+            let results = messages.each_ref().map(|message| is_sent(&mut sender, message));
+            assert_eq!(results, [false, false, true], "relay={relay:?}");
+            sender.now += ANSWER_SUPPRESSION_DURATION / 2;
+            assert_eq!(messages.each_ref().map(|message| is_sent(&mut sender, message)), [true; 3]);
+        }
     }
 
     #[test]

@@ -45,6 +45,8 @@ pub(super) enum PathAction {
 #[derive(Debug, Default)]
 pub(super) struct Path {
     pub session: Option<RelaySession>,
+    /// See [`crate::forwarding::ANSWER_SUPPRESSION_DURATION`].
+    pub answer_suppression_end: Duration,
     used_at: Duration,
     next_probe_at: Duration,
     /// When the first direct probe after the last direct answer was sent.
