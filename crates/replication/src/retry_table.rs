@@ -17,21 +17,23 @@ const ENTRY_OVERHEAD_BYTES: usize = 96;
 /// A follower keeps it too, because it may be the next leader.
 #[derive(Debug, Default)]
 pub(crate) struct RetryTable {
-    /// Until when each stream is reported. The flag is [`AwaitedRetries::is_write`].
-    end_times: BTreeMap<(GroupId, bool, StreamName), Duration>,
+    /// Until when each stream is reported. The flag is [`AwaitedRetries::is_write`], and `None` stands for all streams.
+    end_times: BTreeMap<(GroupId, bool, Option<StreamName>), Duration>,
     byte_count: usize,
     next_report_time: Duration,
 }
 
-fn count_entry_bytes(name: &StreamName) -> usize {
-    name.as_str().len() + ENTRY_OVERHEAD_BYTES
+fn count_entry_bytes(name: Option<&StreamName>) -> usize {
+    name.map_or(0, |name| name.as_str().len()) + ENTRY_OVERHEAD_BYTES
 }
 
 impl RetryTable {
     pub(crate) fn add_retries(&mut self, retries: AwaitedRetries, now: Duration) {
         let end_time = now + Duration::from_secs(retries.delay_seconds.into());
-        for name in retries.names {
-            let (byte_count, key) = (count_entry_bytes(&name), (retries.group, retries.is_write, name));
+        let unknown_name = retries.names.is_empty().then_some(None);
+        for name in retries.names.into_iter().map(Some).chain(unknown_name) {
+            let (byte_count, key) =
+                (count_entry_bytes(name.as_ref()), (retries.group, retries.is_write, name));
             if let Some(time) = self.end_times.get_mut(&key) {
                 *time = end_time.max(*time);
             } else if self.byte_count + byte_count <= MAX_TABLE_BYTES {
@@ -52,11 +54,11 @@ impl Shard {
         table.next_report_time = now + REPETITION_INTERVAL;
         let mut reports = BTreeMap::<_, Vec<_>>::new();
         table.end_times.retain(|(group, is_write, name), end_time| {
-            reports.entry((*group, *is_write)).or_default().push(name.clone());
+            reports.entry((*group, *is_write, name.is_none())).or_default().extend(name.clone());
             now < *end_time
         });
-        table.byte_count = table.end_times.keys().map(|(_, _, name)| count_entry_bytes(name)).sum();
-        for ((group, is_write), names) in reports {
+        table.byte_count = table.end_times.keys().map(|(_, _, name)| count_entry_bytes(name.as_ref())).sum();
+        for ((group, is_write, _), names) in reports {
             if let Some(group) = self.groups.mark_ready(group) {
                 group.record_delayed_requests(&names, is_write, &mut self.context);
             }

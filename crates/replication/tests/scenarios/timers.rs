@@ -685,6 +685,24 @@ fn hold_timer_until_the_retry_without_further_reports() {
 }
 
 #[test]
+fn hold_timer_until_the_retry_of_unknown_streams_without_further_reports() {
+    for timer in [Timer::Ttl, Timer::WriterTimeout, Timer::Retention] {
+        let mut cluster = start_timer_with_probes(timer);
+        cluster.advance_time(TIMEOUT - Duration::from_secs(3));
+        let names = Vec::new();
+        let retries =
+            tailwater_types::AwaitedRetries { group: GROUP, is_write: true, delay_seconds: 20, names };
+        cluster.send_message(2, 1, Message::AwaitedRetries(retries));
+        for _ in 0..2 {
+            cluster.advance_time(Duration::from_secs(11));
+            assert!(!has_fired(&mut cluster, timer), "{timer:?} has fired before the retry");
+        }
+        cluster.advance_time(Duration::from_secs(9));
+        assert!(has_fired(&mut cluster, timer), "{timer:?} has stopped");
+    }
+}
+
+#[test]
 fn hold_retention_for_silent_node_until_the_timeout() {
     for (is_silent, max_delay_seconds) in [(false, 2), (true, 27)] {
         let mut cluster = start_timer_with_probes(Timer::Retention);

@@ -3,7 +3,7 @@
 //!
 //! Reports overtake the requests on a congested link, so their own bandwidth is bounded.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -47,11 +47,19 @@ struct AwaitedRetry {
 pub(super) struct DelayedStreams {
     states: FxHashMap<DelayKey, ReportState>,
     name_bytes: usize,
+    /// The streams that have left `states`, each for one [`REPETITION_INTERVAL`] until the given time. The client of a
+    /// refused request may not have retried yet, so a lost report of such a stream is repeated too.
+    ended_delays: VecDeque<(Millis, DelayKey)>,
+    ended_name_bytes: usize,
+    /// Whether the next interval begins after a possible loss of reports.
+    is_repetition_requested: bool,
     /// The refused requests whose clients were told to wait.
     awaited_retries: FxHashMap<DelayKey, AwaitedRetry>,
     awaited_name_bytes: usize,
     /// All groups are reported without names until after this time.
     unknown_refusal_end: Option<Millis>,
+    /// The `unknown_refusal_end` of the last [`AwaitedRetries`] without names.
+    announced_unknown_refusal_end: Millis,
     unnamed_waits: UnnamedWaits,
     next_announcement_time: Millis,
     next_report_time: Millis,
@@ -60,6 +68,10 @@ pub(super) struct DelayedStreams {
 
 fn count_name_bytes((_, _, name): &DelayKey) -> usize {
     name.as_ref().map_or(0, |name| name.as_str().len() + NAME_OVERHEAD_BYTES)
+}
+
+fn compute_delay_seconds(retry_time: Millis, now: Millis) -> u8 {
+    (retry_time - now).div_ceil(1000).try_into().unwrap_or(u8::MAX)
 }
 
 impl DelayedStreams {
@@ -102,8 +114,9 @@ impl DelayedStreams {
         }
     }
 
-    /// Makes the next report repeat the streams that are still delayed, because the last one may have been lost.
+    /// Makes the next report repeat the streams that are or were just delayed, because the last one may have been lost.
     pub(super) fn request_repetition(&mut self) {
+        self.is_repetition_requested = true;
         self.next_repetition_time = self.next_repetition_time.min(self.next_report_time + REPORT_INTERVAL);
         self.next_announcement_time = self.next_announcement_time.min(self.next_repetition_time);
     }
@@ -115,7 +128,19 @@ impl DelayedStreams {
         retries.shrink_to_fit();
         self.awaited_name_bytes = retries.keys().map(count_name_bytes).sum();
         self.awaited_retries = retries;
-        self.states.retain(|_, state| std::mem::replace(state, ReportState::Due) != ReportState::Sent);
+        while let Some((_, key)) = self.ended_delays.pop_front_if(|(end_time, _)| *end_time <= now) {
+            self.ended_name_bytes -= count_name_bytes(&key);
+        }
+        let has_ended =
+            |_: &_, state: &mut _| std::mem::replace(state, ReportState::Due) == ReportState::Sent;
+        for (key, _) in self.states.extract_if(has_ended) {
+            let byte_count = count_name_bytes(&key);
+            if self.ended_name_bytes + byte_count <= MAX_NAME_BYTES {
+                self.ended_name_bytes += byte_count;
+                self.ended_delays.push_back((now + REPETITION_INTERVAL, key));
+            }
+        }
+        self.ended_delays.shrink_to_fit();
         self.states.shrink_to_fit();
         self.name_bytes = self.states.keys().map(count_name_bytes).sum();
     }
@@ -124,15 +149,14 @@ impl DelayedStreams {
     fn take_unannounced_retries(&mut self, now: Millis) -> impl Iterator<Item = AwaitedRetries> + use<> {
         let mut reports = BTreeMap::<_, Vec<_>>::new();
         for ((group, is_write, name), retry) in &mut self.awaited_retries {
-            if let Some(name) = name
-                && retry.retry_time > now.max(retry.announced_time + REPETITION_INTERVAL)
-            {
+            if retry.retry_time > now.max(retry.announced_time + REPETITION_INTERVAL) {
                 retry.announced_time = retry.retry_time;
-                let delay_seconds = (retry.retry_time - now).div_ceil(1000).try_into().unwrap_or(u8::MAX);
-                reports.entry((*group, *is_write, delay_seconds)).or_default().push(name.clone());
+                let delay_seconds = compute_delay_seconds(retry.retry_time, now);
+                let key = (*group, *is_write, delay_seconds, name.is_none());
+                reports.entry(key).or_default().extend(name.clone());
             }
         }
-        reports.into_iter().map(|((group, is_write, delay_seconds), names)| AwaitedRetries {
+        reports.into_iter().map(|((group, is_write, delay_seconds, _), names)| AwaitedRetries {
             group,
             is_write,
             delay_seconds,
@@ -140,17 +164,27 @@ impl DelayedStreams {
         })
     }
 
+    /// Returns the seconds until `unknown_refusal_end`, if that is later than the leaders know.
+    fn take_unannounced_unknown_refusal(&mut self, now: Millis) -> Option<u8> {
+        let known_time = now.max(self.announced_unknown_refusal_end + REPETITION_INTERVAL);
+        self.announced_unknown_refusal_end = self.unknown_refusal_end.filter(|&time| time > known_time)?;
+        Some(compute_delay_seconds(self.announced_unknown_refusal_end, now))
+    }
+
     /// Returns the names for each group and kind of request. An empty list stands for all streams.
-    fn take_due_names(&mut self) -> Vec<((GroupId, bool), Vec<StreamName>)> {
+    fn take_due_names(&mut self, includes_ended_delays: bool) -> Vec<((GroupId, bool), Vec<StreamName>)> {
         let (mut reports, mut unnamed_reports) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for ((group, is_write, name), state) in
-            self.states.iter_mut().filter(|(_, state)| **state == ReportState::Due)
-        {
+        let mut add_name = |(group, is_write, name): &DelayKey| match name {
+            Some(name) => reports.entry((*group, *is_write)).or_default().push(name.clone()),
+            None => unnamed_reports.push(((*group, *is_write), Vec::new())),
+        };
+        if includes_ended_delays {
+            let keys = self.ended_delays.iter().map(|(_, key)| key);
+            keys.filter(|key| !self.states.contains_key(key)).for_each(&mut add_name);
+        }
+        for (key, state) in self.states.iter_mut().filter(|(_, state)| **state == ReportState::Due) {
             *state = ReportState::Sent;
-            match name {
-                Some(name) => reports.entry((*group, *is_write)).or_default().push(name.clone()),
-                None => unnamed_reports.push(((*group, *is_write), Vec::new())),
-            }
+            add_name(key);
         }
         reports.into_iter().chain(unnamed_reports).collect()
     }
@@ -236,16 +270,24 @@ impl Requests {
             (0..self.config.partitioning.group_count)
                 .for_each(|id| streams.add_key((GroupId(id), true, None)));
         }
+        let mut includes_ended_delays = false;
         if self.now >= streams.next_repetition_time {
             streams.next_repetition_time = self.now + REPETITION_INTERVAL;
             streams.begin_interval(self.now);
+            includes_ended_delays = std::mem::take(&mut streams.is_repetition_requested);
         }
-        for ((group, is_write), names) in streams.take_due_names() {
+        for ((group, is_write), names) in streams.take_due_names(includes_ended_delays) {
             self.send_report(group, &Message::DelayedRequests { group, is_write, names });
         }
         if self.cluster_version >= ClusterVersion::RELEASE_0_4_REPAIRS {
             for retries in self.delayed_streams.take_unannounced_retries(self.now) {
                 self.send_report(retries.group, &Message::AwaitedRetries(retries));
+            }
+            if let Some(delay_seconds) = self.delayed_streams.take_unannounced_unknown_refusal(self.now) {
+                for group in (0..self.config.partitioning.group_count).map(GroupId) {
+                    let retries = AwaitedRetries { group, is_write: true, delay_seconds, names: Vec::new() };
+                    self.send_report(group, &Message::AwaitedRetries(retries));
+                }
             }
         }
     }

@@ -165,6 +165,40 @@ fn announce_time_of_retry_once_to_each_replica() {
 }
 
 #[test]
+fn announce_time_of_retry_of_unknown_streams_once_to_each_replica() {
+    use tailwater_types::{AwaitedRetries, ClusterVersion, GroupId, Message};
+    let (mut harness, cluster_version) = (Harness::new(), ClusterVersion::RELEASE_0_4_REPAIRS);
+    harness.router.set_feed_limits(tailwater_router::FeedLimits { cluster_version, ..Default::default() });
+    for _ in 0..3 {
+        harness.router.record_awaited_retry(None, Duration::from_secs(20));
+        harness.advance_time(500);
+    }
+    let retries = AwaitedRetries { group: GroupId(0), is_write: true, delay_seconds: 18, names: Vec::new() };
+    assert_eq!(harness.messages, NODES.map(|node| (node, Message::AwaitedRetries(retries.clone()))));
+}
+
+#[test]
+fn repeat_report_of_recent_refusal_after_a_link_reset() {
+    for (start_ms, reset_delay_ms) in [(0, 200), (1_000, 1_400), (1_700, 600), (1_700, 1_400)] {
+        let mut harness = Harness::new();
+        harness.advance_time(start_ms);
+        harness.router.record_awaited_retry(Some((&build_name("a"), true)), Duration::from_secs(2));
+        harness.advance_time(reset_delay_ms);
+        let count_repeated_reports = |harness: &mut Harness| {
+            harness.delay_reports.clear();
+            harness.router.handle_link_reset(NODES[1], harness.now);
+            harness.advance_time(300);
+            harness.delay_reports.len()
+        };
+        let report_count = count_repeated_reports(&mut harness);
+        assert_eq!(report_count, NODES.len(), "start_ms={start_ms}, reset_delay_ms={reset_delay_ms}");
+        // Further resets do not keep the stream alive.
+        (0..7).for_each(|_| _ = count_repeated_reports(&mut harness));
+        assert_eq!(count_repeated_reports(&mut harness), 0);
+    }
+}
+
+#[test]
 fn count_consecutive_pauses_as_one_wait_of_up_to_25_seconds() {
     let (harness, pause) = (Harness::new(), Duration::from_secs(5));
     let cluster_version = tailwater_types::ClusterVersion::RELEASE_0_4_REPAIRS;
