@@ -177,7 +177,7 @@ impl Node {
         self.get_joined().is_none_or(|joined| joined.stop_claims.cancel_claim())
     }
 
-    /// Without the notice, the peers' timers wait for this node as if it were cut off.
+    /// Without the notice, the peers' timers would wait even for a drained node as if it were cut off.
     fn announce_stop(&self) {
         let local = &self.local;
         if self.get_running().is_some()

@@ -27,7 +27,7 @@ const RECOVERY_DURATION: Duration = Duration::from_secs(5).saturating_add(MAX_RE
 /// It also ends this long after that sign, when the node's routers have timed out the requests of that time. A node that
 /// has answered no probe of this time counts as cut off, and holds no timer until it answers again.
 pub(crate) const PROBING_TIMEOUT: Duration = Duration::from_secs(25);
-/// The clients of a crashed process get this long for their retries, from the first answer of the next one.
+/// The clients of an ended process get this long for their retries, from the first answer of the next one.
 const RESTART_GRACE_PERIOD: Duration = Duration::from_secs(4);
 /// Probes continue for this long after an expiry by retention, which exceeds the interval of the expiry job.
 const RETENTION_PROBING_DURATION: Duration = Duration::from_mins(1);
@@ -43,7 +43,7 @@ struct WorkerProgress {
 struct ProbedNode {
     /// The last sign of a congestion that has not ended.
     congested_at: Option<Duration>,
-    /// The run of the last answer, unless it has announced its stop.
+    /// The run of the last answer, unless it is in `stopped_runs`.
     run_id: Option<RunId>,
     /// An answer to an earlier probe may follow lost reports or requests.
     min_probe_time: Duration,
@@ -87,8 +87,8 @@ impl ProbedNode {
 #[derive(Debug, Default)]
 pub(crate) struct DelayWatermarks {
     nodes: BTreeMap<NodeId, ProbedNode>,
-    /// The runs that have announced their stop, which hold no timer. A link reset proves no stop, because a firewall or a
-    /// proxy also resets the links of a node that still has clients. `None` stands for the unknown run of an inactive member.
+    /// The runs of inactive members that have announced their stop, which hold no timer. A link reset proves no stop, because
+    /// a firewall or a proxy also resets the links of a node that still has clients. `None` stands for an unknown run.
     stopped_runs: BTreeMap<NodeId, Option<RunId>>,
     inactive_members: BTreeSet<NodeId>,
     /// At most the watermark of each node that holds the timers, and absent only if there is none.
@@ -119,9 +119,12 @@ impl DelayWatermarks {
         }
     }
 
+    /// An active member still holds the timers, because its next run gets requests before it can report them.
     pub(crate) fn record_stop(&mut self, node: NodeId, run_id: RunId) {
-        self.stopped_runs.insert(node, Some(run_id));
-        self.nodes.entry(node).and_modify(|state| state.run_id = None);
+        if self.inactive_members.contains(&node) {
+            self.stopped_runs.insert(node, Some(run_id));
+            self.nodes.entry(node).and_modify(|state| state.run_id = None);
+        }
     }
 
     /// Records a message from the run `run_id` of `node`.

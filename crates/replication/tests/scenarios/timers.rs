@@ -595,6 +595,7 @@ fn await_no_run_that_has_announced_its_stop() {
         cluster.advance_time(TIMEOUT - Duration::from_secs(2));
         let names = vec![build_name("stream")];
         cluster.send_message(3, 1, Message::DelayedRequests { group: GROUP, is_write: false, names });
+        cluster[1].shard.set_inactive_members([tailwater_types::NodeId(3)].into_iter());
         let run_id = cluster[3].last_heartbeat.unwrap().run_id;
         cluster.send_message(3, 1, Message::StopNotice(tailwater_types::StopNotice { run_id }));
         if has_restarted {
@@ -623,9 +624,7 @@ fn await_retries_of_the_clients_of_a_hung_node_after_its_restart() {
     assert!(has_fired(&mut cluster, Timer::WriterTimeout));
 }
 
-/// Expected to fail. See "Limits" in journal/bugs/timers-trust-missing-evidence.md.
 #[test]
-#[should_panic(expected = "the timer has fired")]
 fn await_unheard_run_that_follows_a_clean_stop() {
     let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
     cluster.advance_time(TIMEOUT - Duration::from_secs(2));
@@ -635,6 +634,27 @@ fn await_unheard_run_that_follows_a_clean_stop() {
     cluster.restart_node(3);
     cluster.advance_time(Duration::from_secs(10));
     assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "the timer has fired");
+    cluster.advance_time(Duration::from_secs(18));
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
+}
+
+/// The next run refuses requests until its workers start, and reports none of them.
+#[test]
+fn await_retries_of_the_clients_of_a_starting_node_after_a_clean_stop() {
+    let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
+    cluster.advance_time(TIMEOUT - Duration::from_secs(1));
+    let run_id = cluster[3].last_heartbeat.unwrap().run_id;
+    cluster.send_message(3, 1, Message::StopNotice(tailwater_types::StopNotice { run_id }));
+    cluster.advance_time(Duration::from_millis(20));
+    cluster.isolate_node(3);
+    cluster.advance_time(Duration::from_secs(5));
+    cluster.restart_node(3);
+    cluster.heal_network();
+    cluster.activate_newest_version();
+    cluster.advance_time(Duration::from_secs(3));
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "the timer has fired");
+    cluster.advance_time(Duration::from_secs(2));
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
 }
 
 #[test]
