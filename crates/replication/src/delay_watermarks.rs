@@ -29,6 +29,8 @@ const RECOVERY_DURATION: Duration = Duration::from_secs(5).saturating_add(MAX_RE
 pub(crate) const PROBING_TIMEOUT: Duration = Duration::from_secs(25);
 /// The clients of an ended process get this long for their retries, from the first answer of the next one.
 const RESTART_GRACE_PERIOD: Duration = Duration::from_secs(4);
+/// If the first answer takes longer, it may come from a later run than the one that got the first probe.
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Probes continue for this long after an expiry by retention, which exceeds the interval of the expiry job.
 const RETENTION_PROBING_DURATION: Duration = Duration::from_mins(1);
 
@@ -43,8 +45,9 @@ struct WorkerProgress {
 struct ProbedNode {
     /// The last sign of a congestion that has not ended.
     congested_at: Option<Duration>,
-    /// The run of the last answer, unless it is in `stopped_runs`.
+    /// The run of the last answer.
     run_id: Option<RunId>,
+    first_probe_at: Duration,
     /// An answer to an earlier probe may follow lost reports or requests.
     min_probe_time: Duration,
     next_probe_at: Duration,
@@ -53,11 +56,12 @@ struct ProbedNode {
 }
 
 impl ProbedNode {
-    fn new(contact_time: Duration) -> Self {
+    fn new(contact_time: Duration, now: Duration) -> Self {
         let progress = WorkerProgress { probe_time: contact_time, unnamed_wait: Duration::ZERO };
         Self {
             congested_at: None,
             run_id: None,
+            first_probe_at: now,
             min_probe_time: Duration::ZERO,
             next_probe_at: Duration::ZERO,
             workers: [progress].into_iter().collect(),
@@ -85,11 +89,25 @@ impl ProbedNode {
 }
 
 #[derive(Debug, Default)]
+struct StoppedRun {
+    /// `None` stands for the unknown run of an inactive member.
+    run_id: Option<RunId>,
+    /// Until then, its clients retry the requests that the stop has dropped. Afterwards it holds no timer.
+    hold_end: Duration,
+}
+
+impl StoppedRun {
+    fn has_released_timers(&self, now: Duration) -> bool {
+        now >= self.hold_end
+    }
+}
+
+#[derive(Debug, Default)]
 pub(crate) struct DelayWatermarks {
     nodes: BTreeMap<NodeId, ProbedNode>,
-    /// The runs of inactive members that have announced their stop, which hold no timer. A link reset proves no stop, because
-    /// a firewall or a proxy also resets the links of a node that still has clients. `None` stands for an unknown run.
-    stopped_runs: BTreeMap<NodeId, Option<RunId>>,
+    /// The inactive or removed nodes that have announced their stop. A link reset proves no stop, because a firewall or a
+    /// proxy also resets the links of a node that still has clients.
+    stopped_runs: BTreeMap<NodeId, StoppedRun>,
     inactive_members: BTreeSet<NodeId>,
     /// At most the watermark of each node that holds the timers, and absent only if there is none.
     min_watermark: Option<Duration>,
@@ -119,17 +137,9 @@ impl DelayWatermarks {
         }
     }
 
-    /// An active member still holds the timers, because its next run gets requests before it can report them.
-    pub(crate) fn record_stop(&mut self, node: NodeId, run_id: RunId) {
-        if self.inactive_members.contains(&node) {
-            self.stopped_runs.insert(node, Some(run_id));
-            self.nodes.entry(node).and_modify(|state| state.run_id = None);
-        }
-    }
-
     /// Records a message from the run `run_id` of `node`.
     pub(crate) fn record_run(&mut self, node: NodeId, run_id: RunId) {
-        if self.stopped_runs.get(&node).is_some_and(|&stopped_id| stopped_id != Some(run_id)) {
+        if self.stopped_runs.get(&node).is_some_and(|run| run.run_id != Some(run_id)) {
             self.stopped_runs.remove(&node);
         }
     }
@@ -139,7 +149,7 @@ impl DelayWatermarks {
     }
 
     fn record_congestion(&mut self, node: NodeId, now: Duration) {
-        let state = self.nodes.entry(node).or_insert_with(|| ProbedNode::new(now));
+        let state = self.nodes.entry(node).or_insert_with(|| ProbedNode::new(now, now));
         if state.congested_at.replace(now).is_none() {
             state.next_probe_at = now;
         }
@@ -161,6 +171,14 @@ impl Context {
         }
     }
 
+    /// An active member still holds the timers, because its next run gets requests before it can report them.
+    pub(crate) fn record_stop(&mut self, node: NodeId, run_id: RunId) {
+        if self.delay_watermarks.inactive_members.contains(&node) || !self.health.is_member(node) {
+            let run = StoppedRun { run_id: Some(run_id), hold_end: self.now + RESTART_GRACE_PERIOD };
+            self.delay_watermarks.stopped_runs.insert(node, run);
+        }
+    }
+
     /// Starts or continues the probes of all members. Returns for how long a request may have waited without a report.
     pub(crate) fn request_watermarks(&mut self) -> Duration {
         if !self.can_probe_nodes() {
@@ -175,7 +193,9 @@ impl Context {
             }
             state.find_watermark(now).map_or(Duration::ZERO, |watermark| now.saturating_sub(watermark))
         };
-        let nodes = watermarks.nodes.iter().filter(|(node, _)| !watermarks.stopped_runs.contains_key(node));
+        let is_released =
+            |node| watermarks.stopped_runs.get(node).is_some_and(|run| run.has_released_timers(now));
+        let nodes = watermarks.nodes.iter().filter(|(node, _)| !is_released(node));
         nodes.map(|(_, state)| measure_wait(state)).max().unwrap_or_default()
     }
 
@@ -184,25 +204,29 @@ impl Context {
         let (now, health, watermarks) = (self.now, &self.health, &mut self.delay_watermarks);
         // Another worker of this node can stall alone.
         let own_node = self.config.node_id;
+        // A removed node forwards requests until it stops.
+        let may_have_clients =
+            |node| health.is_member(node) || health.get_silence(node, now) < PROBING_TIMEOUT;
         let is_routine =
-            |node| watermarks.routine_start.is_some() && (node == own_node || health.is_member(node));
+            |node| watermarks.routine_start.is_some() && (node == own_node || may_have_clients(node));
         watermarks.nodes.retain(|&node, state| {
             let answered_time = state.get_answered_time();
             (state.congested_at)
                 .take_if(|time| answered_time >= *time + RECOVERY_DURATION || now >= *time + PROBING_TIMEOUT);
             state.congested_at.is_some() || is_routine(node)
         });
-        for node in health.iter_members().chain([own_node]).filter(|&node| is_routine(node)) {
+        let nodes = health.iter_members().chain(health.iter_known_nodes()).chain([own_node]);
+        for node in nodes.filter(|&node| is_routine(node)) {
             let silence = if node == own_node { Duration::ZERO } else { health.get_silence(node, now) };
             watermarks.nodes.entry(node).or_insert_with(|| {
                 // An active member that this run has never heard may have been cut off just before it.
                 if silence >= PROBING_TIMEOUT && watermarks.inactive_members.contains(&node) {
                     watermarks.stopped_runs.entry(node).or_default();
                 }
-                ProbedNode::new(now.saturating_sub(silence))
+                ProbedNode::new(now.saturating_sub(silence), now)
             });
         }
-        watermarks.stopped_runs.retain(|&node, _| health.is_member(node));
+        watermarks.stopped_runs.retain(|&node, _| may_have_clients(node));
     }
 
     /// Runs in each tick.
@@ -218,7 +242,7 @@ impl Context {
         };
         for (&node, state) in &mut watermarks.nodes {
             if state.is_delayed(watermarks.routine_interval, now)
-                && !watermarks.stopped_runs.contains_key(&node)
+                && !watermarks.stopped_runs.get(&node).is_some_and(|run| run.has_released_timers(now))
             {
                 let watermark = state.find_watermark(now);
                 watermarks.min_watermark = watermarks.min_watermark.into_iter().chain(watermark).min();
@@ -248,9 +272,9 @@ impl Context {
         answer.run_id.inspect(|&run_id| self.delay_watermarks.record_run(sender, run_id));
         let Some(state) = self.delay_watermarks.nodes.get_mut(&sender) else { return };
         // An answer proves nothing about the requests that an earlier run held.
+        let is_first_answer_late = self.now > state.first_probe_at + FIRST_ANSWER_TIMEOUT;
         if let Some(run_id) = answer.run_id
-            && !self.delay_watermarks.stopped_runs.contains_key(&sender)
-            && state.run_id.replace(run_id).is_some_and(|previous_id| previous_id != run_id)
+            && state.run_id.replace(run_id).map_or(is_first_answer_late, |previous_id| previous_id != run_id)
         {
             state.min_probe_time = self.now + RESTART_GRACE_PERIOD;
         }

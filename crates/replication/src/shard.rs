@@ -158,7 +158,7 @@ impl Shard {
             }
             Message::DelayProbe(probe) => self.context.answer_delay_probe(from, probe),
             Message::DelayProbeAnswer(answer) => self.context.receive_delay_probe_answer(from, answer),
-            Message::StopNotice(notice) => self.context.delay_watermarks.record_stop(from, notice.run_id),
+            Message::StopNotice(notice) => self.context.record_stop(from, notice.run_id),
             Message::OfferWrite(offer) => self.receive_offer(from, offer),
             Message::Heartbeat(heartbeat) => {
                 self.context.delay_watermarks.record_run(from, heartbeat.run_id);

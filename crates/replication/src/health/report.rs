@@ -53,6 +53,13 @@ pub struct ShardHealth {
     pub leader_count: usize,
 }
 
+impl super::FailureDetector {
+    /// Visits the nodes that have recently sent a message, whether or not they are members.
+    pub(crate) fn iter_known_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.keys().copied()
+    }
+}
+
 impl Shard {
     /// Sets the zones within which followers are compared.
     pub fn set_zones(&mut self, zones: ZoneMap) {

@@ -658,6 +658,58 @@ fn await_retries_of_the_clients_of_a_starting_node_after_a_clean_stop() {
 }
 
 #[test]
+fn await_retries_of_the_clients_of_a_hung_node_after_its_clean_stop() {
+    for is_drained in [false, true] {
+        let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
+        cluster[1].shard.set_inactive_members(is_drained.then_some(tailwater_types::NodeId(3)).into_iter());
+        cluster.advance_time(TIMEOUT - Duration::from_secs(1));
+        cluster.isolate_node(3);
+        cluster.advance_time(Duration::from_secs(10));
+        let (run_id, now) = (cluster[3].last_heartbeat.unwrap().run_id, cluster.now);
+        let notice = Message::StopNotice(tailwater_types::StopNotice { run_id });
+        cluster[1].shard.receive_message(tailwater_types::NodeId(3), notice, now);
+        cluster.advance_time(Duration::from_secs(3));
+        assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "is_drained={is_drained}");
+        cluster.advance_time(Duration::from_secs(4));
+        assert_eq!(has_fired(&mut cluster, Timer::WriterTimeout), is_drained);
+    }
+}
+
+#[test]
+fn await_retries_of_the_clients_of_a_hung_node_whose_run_has_never_answered() {
+    let mut cluster = TestCluster::create();
+    cluster.call_node(1, build_write(Operation::Delete));
+    cluster.create_stream(Expiry::Retention, Some(2));
+    cluster.isolate_node(3);
+    [1, 2].into_iter().for_each(|id| cluster.restart_node(id));
+    cluster.activate_newest_version();
+    cluster.advance_time(Duration::from_secs(12));
+    cluster.restart_node(3);
+    cluster.heal_network();
+    cluster.activate_newest_version();
+    cluster.advance_time(Duration::from_secs(3));
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "the timer has fired");
+    cluster.advance_time(Duration::from_secs(2));
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
+}
+
+/// Node 3 has no replica and is in no zone, so it is no member.
+#[test]
+fn await_paused_node_that_forwards_requests_after_its_removal() {
+    let mut cluster = TestCluster::create_with(&[1, 2], |_| {});
+    cluster.activate_newest_version();
+    cluster.call_node(1, build_write(Operation::Delete));
+    cluster.create_stream(Expiry::Retention, Some(40));
+    cluster.send_request(3, 1, build_read("other", false));
+    cluster.advance_time(Duration::from_secs(39));
+    cluster[3].is_paused = true;
+    cluster.advance_time(Duration::from_secs(23));
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "the timer has fired");
+    cluster.advance_time(Duration::from_secs(4));
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
+}
+
+#[test]
 fn await_stalled_worker_of_own_node() {
     // The second worker of node 1 never answers.
     let mut cluster = TestCluster::create_with(&NODES, |config| {
