@@ -48,6 +48,8 @@ struct ProbedNode {
     /// The run of the last answer.
     run_id: Option<RunId>,
     first_probe_at: Duration,
+    /// The arrival of the first answer of the last new run.
+    restarted_at: Option<Duration>,
     /// An answer to an earlier probe may follow lost reports or requests.
     min_probe_time: Duration,
     next_probe_at: Duration,
@@ -62,6 +64,7 @@ impl ProbedNode {
             congested_at: None,
             run_id: None,
             first_probe_at: now,
+            restarted_at: None,
             min_probe_time: Duration::ZERO,
             next_probe_at: Duration::ZERO,
             workers: [progress].into_iter().collect(),
@@ -84,7 +87,10 @@ impl ProbedNode {
             worker.probe_time.saturating_sub(MAX_REPORT_WAIT.max(worker.unnamed_wait))
         };
         let watermark = self.workers.iter().map(compute_watermark).min();
-        watermark.filter(|_| now < self.get_answered_time() + PROBING_TIMEOUT)
+        // The hold for the previous run can end before the answers of a new one count.
+        let restart_time = self.restarted_at.filter(|&time| now < time + PROBING_TIMEOUT);
+        (watermark.filter(|_| now < self.get_answered_time() + PROBING_TIMEOUT))
+            .or(restart_time.map(|time| time.saturating_sub(MAX_REPORT_WAIT)))
     }
 }
 
@@ -276,6 +282,7 @@ impl Context {
         if let Some(run_id) = answer.run_id
             && state.run_id.replace(run_id).map_or(is_first_answer_late, |previous_id| previous_id != run_id)
         {
+            state.restarted_at = Some(self.now);
             state.min_probe_time = self.now + RESTART_GRACE_PERIOD;
         }
         let probe_time = Duration::from_millis(answer.probe.time_ms);

@@ -693,6 +693,27 @@ fn await_retries_of_the_clients_of_a_hung_node_whose_run_has_never_answered() {
     assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer has stopped");
 }
 
+#[test]
+fn await_node_that_is_cut_off_just_after_a_late_restart() {
+    for downtime_seconds in [23, 27] {
+        let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
+        cluster.advance_time(Duration::from_secs(1));
+        cluster.isolate_node(3);
+        cluster.advance_time(Duration::from_secs(downtime_seconds));
+        cluster.restart_node(3);
+        cluster.heal_network();
+        cluster.activate_newest_version();
+        cluster.advance_time(Duration::from_secs(1));
+        cluster.call_node(1, build_write(Operation::Delete));
+        cluster.create_stream(Expiry::Retention, Some(5));
+        cluster.isolate_node(3);
+        cluster.advance_time(Duration::from_secs(20));
+        assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "downtime_seconds={downtime_seconds}");
+        cluster.advance_time(Duration::from_secs(12));
+        assert!(has_fired(&mut cluster, Timer::WriterTimeout), "downtime_seconds={downtime_seconds}");
+    }
+}
+
 /// Node 3 has no replica and is in no zone, so it is no member.
 #[test]
 fn await_paused_node_that_forwards_requests_after_its_removal() {
