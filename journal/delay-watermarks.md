@@ -38,14 +38,15 @@ A pause also extends the 4 s of earlier waits, up to 25 s from their start. With
 
 ## The end of a process
 
-A link reset of a node that was not delayed counted as the end of its process. That was [wrong in both directions](bugs/timers-trust-missing-evidence.md). Now only a `StopNotice`, or the next run, ends the wait before its 25 s. That run's answers count after 4 s, in which the crashed one's clients retry.
+A link reset of a node that was not delayed counted as the end of its process. That was [wrong in both directions](bugs/timers-trust-missing-evidence.md). Now only the next run ends the wait before its 25 s, or the `StopNotice` of a node that is dead, drained, leaving or removed. Both count after 4 s, in which the ended run's clients retry.
+An active member's notice counted too, until [timers fired behind its next run](bugs/timers-fire-behind-starting-node.md).
 
 | Rejected evidence, none of it built | Why |
 |---|---|
 | A refused reconnection | A firewall with `reject` refuses it too |
 | An orderly close, and then a refused reconnection | A proxy that stops does both. And a killed process with unread input sends a reset |
 
-So after a SIGKILL without a restart, timers are up to 25 s late, instead of 5 s. The alternative was to delete streams behind a stopped proxy.
+So after a stop without a restart, timers are up to 25 s late, instead of 5 s. The alternative was to delete streams behind a stopped proxy.
 
 ## Retention
 
@@ -58,12 +59,15 @@ Probing always would load clusters in which nothing is due for months. Letting `
 
 - Urgent messages keep their order on a link. Before, the newest went first, so an answer could have overtaken a report.
 - A link reset may have lost reports, which the router repeats. Answers count again only for probes from 600 ms after the reset.
+- An answer could [overtake the notice of a new path](bugs/congested-node-still-fires-timers.md), so a worker sends none for 400 ms after that change.
+- A shard also probes a [removed node](bugs/removed-node-holds-no-timer.md) for as long as it hears from it.
+- A first answer that takes over 1 s [counts as that of a new run](bugs/restarted-leader-skips-restart-grace.md).
 - A late report without names stops the clock, whose own count can be past a deadline by then. So no further time is confirmed until the clock runs again.
 - The clock gets at most 8 s ahead of the watermark, because a spread of over 10 s would make each append rewrite its stream's expiry row. With a constant lag of 16 s, it runs at half speed.
 - A shard probes its own node too, whose other workers can stall alone.
 - A new run treats a member that it has not heard as silent since its own start, unless that member is dead, drained or leaving.
 - Pauses count from cluster version 9 on. Before, an unnamed wait stops the clocks, and pauses of 0.4 s, 7 s apart, stopped all timers.
-- A router tells a group's replicas when a refused client will retry, and they repeat its report until then, for up to 512 KiB of names in each shard.
+- A router tells a group's replicas when a refused client will retry, and they repeat its report until then, for up to 512 KiB of names in each shard. A report without names is repeated too.
 - A congestion ends when the watermark is 5 s past the last sign of congestion, or 25 s after that sign.
 - A node that has answered no probe of the last 25 s [holds no timer](bugs/unanswered-probes-stop-all-timers.md), even if its reports keep arriving.
 - A shard sends at most 200 probes a second to congested nodes, and as many to the others. Beyond 20 members, it therefore notices a congestion 5 ms later for each.
@@ -74,5 +78,8 @@ Probing always would load clusters in which nothing is due for months. Letting `
 While a node is delayed, the shard's timers fire up to 0.7 s plus a round trip late. If it stays silent, they are up to 25 s late, because a paused or cut-off node
 [looks like a crashed one](bugs/undetectable-stream-use.md). An entry's time needs two more comparisons.
 
+Such a delay can outlast the hold. The clock does not count the part beyond 8 s, and a new leader continues from the confirmed time. So a leadership that returns to a restarted node during the hold loses up to 8 s more:
+after a stop of 15 s, writer timeouts of 60 s were 12 s late, and 19 s in some groups. Continuing from the previous leader's own count was not built, because the new leader may not know the reason for its hold.
+
 On four idle processes with two workers each, the probes raised a node's CPU use from 2.8% to 3.5% of a core. Their cost in a large cluster was not measured. TTLs of 4 s ended up to 0.8 s after those 4 s without a fault,
-and 22 s after one node's SIGSTOP. Writer timeouts were up to 3.9 s late around its SIGTERM. Those are single runs of the dev profile on a busy machine.
+and 22 s after one node's SIGSTOP. [A restart](bugs/timers-fire-behind-starting-node.md) has its own table. Those are single runs of the dev profile on a busy machine.

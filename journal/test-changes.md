@@ -1307,6 +1307,7 @@ The verdicts are from an independent tester (a model), who wrote none of these c
 | 838b6560 | `producers.md` | Two more cases in which a cancelled Python producer counts as running | **Weaker,** for an [open bug](bugs/wait-for-hides-cancelled-task.md) with an expected failure. Stronger for closures |
 | 9cf0b93f | `ai-sdk.md` | An approval survives a reload, for 60 s | Stronger |
 | After ebb400ce | `tiering.md`, `upgrades.md`, `ai-sdk.md`, `http-api.md` | Timers do not wait for a node that starts after a clean stop, nor for a paused worker below version 9. A claim can end after eight lost attempts. A large listing page can get 503 | Weaker in their words. Each states a limit of one of these fixes |
+| 1334e1ff, f886f3ca | `tiering.md`, `upgrades.md` | Timers wait for a starting node. In return, only a drained or removed node's clean stop ends their wait, and `await_no_run_that_has_announced_its_stop` now drains its node | Not yet reviewed; by its author: stronger against early timers, and **weaker for lateness** [after a clean stop](bugs/timers-fire-behind-starting-node.md) |
 
 Three of the changes that 18160b6a made to `guarantees.md` were undone afterwards: the 30 s from the request's last byte, the uses that the cluster can see, and the exception for diverged replicas. Each described an
 open bug, which the README lists. The exceptions for clocks that are set back and for `claim-bucket` remain.

@@ -8,4 +8,6 @@
 
 **Fix** (4ba06035). From cluster version 9 on, a node that stops cleanly [sends a `StopNotice`](../delay-watermarks.md#the-end-of-a-process). It has [costs and limits](timers-trust-missing-evidence.md).
 
+**Partly undone** (1334e1ff). The notice of an active member [let timers fire early](timers-fire-behind-starting-node.md). It now counts only from a node that is drained or leaving, and any other stop holds the timers until the restart.
+
 **Tests.** `await_no_run_that_has_announced_its_stop` in `crates/replication`, and `announce_clean_stop_to_each_peer` in `crates/node`.

@@ -4,7 +4,7 @@
 
 **Cause.** The new run's first answer to a probe moved the watermark over the whole hang, although it [proves nothing](timers-trust-missing-evidence.md) about the requests that the previous run held.
 
-**Fix** (b1e531f8). Unless the previous run has announced its stop, the answers of a new one count only after 4 s.
+**Fix** (b1e531f8). The answers of a new run count only after 4 s.
 
 **Cost.** Timers wait 4 s longer after a crash and a restart, within the same 25 s. After a hang of over 21 s, clients therefore get less than 4 s.
 

@@ -6,6 +6,6 @@
 
 **Cause.** A link reset counted as the end of the node's process.
 
-**Fix** (4ba06035). Only [a `StopNotice`, or an answer of the next run,](../delay-watermarks.md#the-end-of-a-process) ends the wait before its 25 s. It has [costs and limits](timers-trust-missing-evidence.md).
+**Fix** (4ba06035). Only [a drained node's `StopNotice`, or an answer of the next run,](../delay-watermarks.md#the-end-of-a-process) ends the wait before its 25 s. It has [costs and limits](timers-trust-missing-evidence.md).
 
 **Test.** `await_silent_node_until_the_timeout_despite_a_link_reset` in `crates/replication`.

@@ -18,4 +18,9 @@
 **Cost.** After a crash without a restart, timers are up to 25 s late. So are those of a leader that starts while another node is down. A worker's pause of 300 ms makes all timers late by that plus 4 s.
 A worker's turn has one more comparison, which was not benchmarked.
 
-**Limits.** A refusal in the last 100 ms of a process, or one without names, is still forgotten with it. After a clean stop, the next process [holds no timer while it starts](timers-fire-behind-starting-node.md).
+**Later fixes.** Replicas also keep the awaited retries of refusals without names (d6449cb2), which `hold_timer_until_the_retry_of_unknown_streams_without_further_reports` in `crates/replication` and
+`announce_time_of_retry_of_unknown_streams_once_to_each_replica` in `crates/router` show. That was not run on processes. A [clean stop](timers-fire-behind-starting-node.md) now holds the timers too.
+
+**Limit.** A refusal in the last 100 ms of a process is still forgotten with it. That fires a timer only if its `Retry-After` outlasts the hold of that end, which is 4 s after the next run's first answer, or 25 s.
+Up to a crash, the leader gets the same messages with and without that refusal. So a fix must either delay every refusal until a replica has confirmed its report, which an overloaded node cannot afford,
+or hold all timers for the longest `Retry-After` after each restart. Neither was built.

@@ -14,5 +14,7 @@ client's retry, unless most tokens of its queue are forged. The original case wa
 **Cost.** Timers are late by the longest wait of a token plus 4 s. Before cluster version 9, they pause instead. Thousands of refused tokens, or one of a batch or a shared read, pause them until the last retry, for up to a minute.
 
 **Limit.** While forged tokens fill a queue, a valid one that it refuses holds nothing. The node cannot tell them apart, and would otherwise let anybody keep any stream.
+A valid and a forged token on a new connection cause the same steps up to the verification, so no rule holds the timer for only the first. Trusting a connection's earlier valid token would cover some clients.
+That was not built, because behind a proxy the forged tokens arrive on the same connections.
 
 **Tests.** `hold_timers_while_a_token_waits_and_report_its_refusal_unless_most_are_forged` in `crates/gateway` and `renew_timer_after_an_unnamed_wait_that_began_before_its_deadline` in `crates/replication`.

@@ -374,7 +374,7 @@ pub struct AwaitedRetries {
     pub is_write: bool,
     /// For how long the receiver treats them as reported in [`Message::DelayedRequests`].
     pub delay_seconds: u8,
-    /// The streams.
+    /// The streams. An empty list stands for all streams.
     pub names: Vec<crate::StreamName>,
 }
 
