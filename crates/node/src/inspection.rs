@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tailwater_placement::ClusterMap;
 use tailwater_replica_store::GroupView;
-use tailwater_replication::GroupStatus;
+use tailwater_replication::{GroupStatus, LoadLimits};
 use tailwater_tiering::{BranchId, Ownership};
 use tailwater_types::{GroupId, LatencyHistogram};
 
@@ -46,9 +46,12 @@ impl Node {
         self.get_running().map_or(Some(Impairment::CatchingUp), |running| running.health.get_impairment())
     }
 
-    /// Returns how much optional work the node takes on.
-    pub fn get_load_limits(&self) -> tailwater_replication::LoadLimits {
-        self.get_running().map(|running| running.health.get_limits()).unwrap_or_default()
+    /// Returns how much optional work the node takes on. It copies nothing before it has opened its replicas.
+    pub fn get_load_limits(&self) -> LoadLimits {
+        match self.get_running() {
+            Some(running) => running.health.get_limits(),
+            None => LoadLimits { catch_up_bytes_per_second: 0, ..LoadLimits::default() },
+        }
     }
 
     /// Returns why a load balancer should not send requests to this node, if there is a cause.

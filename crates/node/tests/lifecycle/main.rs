@@ -66,6 +66,15 @@ async fn check_streams(process: &Process, stream_count: usize) {
     }
 }
 
+/// The metrics show this rate.
+#[test]
+fn report_no_catch_up_rate_before_the_replicas_are_open() {
+    run_test(async |mut launcher| {
+        let process = launcher.start_node(1, &Machine::default()).unwrap();
+        assert_eq!(process.node.get_load_limits().catch_up_bytes_per_second, 0);
+    });
+}
+
 #[test]
 fn create_one_cluster_from_concurrent_attempts() {
     run_test(async |mut launcher| {
