@@ -143,7 +143,8 @@ letters, digits, `-` or `_`. A cluster has at most eight feeds.
 | `partitions` | 1 | From 1 to 64, and at most the number of groups. Use one for each consumer process |
 | `retention` | `1d` | How long events are kept. At most a quarter of `streams.erasure_deadline`, which is 42 hours by default |
 
-A refused `PUT` creates no feed. A `PUT` or `DELETE` needs every group. If it fails with 504, the cluster may still complete it, so repeat it. Settings cannot
+A refused `PUT` creates no feed. A `PUT` or `DELETE` needs every group. If it fails with 504, the cluster may still complete it, so repeat it. A 404 of a `DELETE`
+[waits for earlier deletions](bugs/repeated-feed-deletion-returns-early.md). Settings cannot
 change: create a second feed, and delete the first once its consumers have moved.
 
 | Client | Calls |

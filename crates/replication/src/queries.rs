@@ -258,6 +258,11 @@ impl Group {
             context.send_reply(requester, Reply::Refused(Unavailability::Overloaded));
             return true;
         }
+        if matches!(*pending.query, Query::ListFeeds)
+            && context.machines.get_header(self.id).has_partition_of_deleted_feed()
+        {
+            return false;
+        }
         let mut time = self.read_time(context);
         if pending.query.is_listing() {
             pending.expiry_time = (!pending.is_repeated).then_some(time.wall.earliest);

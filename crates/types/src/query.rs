@@ -81,7 +81,7 @@ pub enum Query {
     FindForkRelease(StreamId),
     /// Answered by [`Answer::Metadata`].
     ReadMetadata(StreamName),
-    /// Answered by [`Answer::Feeds`].
+    /// Answered by [`Answer::Feeds`], once the group has removed its partitions of the feeds that the set lacks.
     ListFeeds,
     /// Answered by [`Answer::OutboxEntries`], which is empty if the group is not in the epoch of `start`.
     /// It may lack the latest entries.

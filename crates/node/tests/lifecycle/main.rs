@@ -4,6 +4,7 @@ mod backlogs;
 mod cluster;
 mod disk_faults;
 mod failover;
+mod feeds;
 mod forced_recovery;
 mod format_versions;
 mod full_disks;

@@ -79,6 +79,13 @@ impl GroupHeader {
         self.epoch > 0 && version <= self.get_epoch_base() && self.needs_feed_synchronization()
     }
 
+    /// Returns whether the group still holds a partition of a deleted feed. A [`FeedTask::Maintain`] is then due.
+    pub fn has_partition_of_deleted_feed(&self) -> bool {
+        self.feeds.as_ref().is_some_and(|state| {
+            state.partitions.iter().any(|partition| state.find_active_outbox(partition.serial).is_none())
+        })
+    }
+
     /// Returns the feeds that the group has installed.
     pub fn get_feed_set(&self) -> FeedSet {
         self.feeds.as_ref().map_or_else(FeedSet::default, |state| FeedSet {

@@ -155,7 +155,8 @@ impl RouterHandle {
 
     /// Succeeds once no group emits the feed's events. Its undelivered events are dropped, and its streams are removed.
     ///
-    /// A feed that was created after `known_version` of the set is not found.
+    /// A feed that was created after `known_version` of the set is not found. [`FeedError::NotFound`] also awaits the
+    /// end of earlier deletions, because it is the answer to a repeated attempt.
     pub async fn delete_feed(
         &self,
         id: &str,
@@ -168,7 +169,10 @@ impl RouterHandle {
     async fn remove_feed(&self, is_selected: impl Fn(&Feed) -> bool) -> std::result::Result<(), FeedError> {
         let feed = loop {
             let mut set = self.list_feeds().await?;
-            let index = set.feeds.iter().position(&is_selected).ok_or(FeedError::NotFound)?;
+            let Some(index) = set.feeds.iter().position(&is_selected) else {
+                self.wait_for_deletions(&set).await.map_err(report_unknown_outcome)?;
+                return Err(FeedError::NotFound);
+            };
             let feed = set.feeds.remove(index);
             if self.register_feeds(set).await? {
                 break feed;
@@ -176,6 +180,24 @@ impl RouterHandle {
         };
         self.propagate_feeds().await.map_err(report_unknown_outcome)?;
         self.maintain_partitions(&feed).await.map(drop).map_err(report_unknown_outcome)
+    }
+
+    /// Succeeds once no group has an outbox that accepts events, or a partition, of a feed that `set` has removed.
+    /// A group answers [`Query::ListFeeds`] only after it has removed such partitions.
+    async fn wait_for_deletions(&self, set: &FeedSet) -> Result<()> {
+        // No feed has ever existed.
+        if set.version == 0 {
+            return Ok(());
+        }
+        let wait_for_group = async |group| -> Result<()> {
+            if self.read_installed_set(group).await?.version < set.version {
+                self.execute_group_step(group, GroupStep::Install { set: set.clone(), epoch: None }).await?;
+                self.read_installed_set(group).await?;
+            }
+            Ok(())
+        };
+        let groups = stream::iter(0..self.get_group_count()).map(GroupId);
+        groups.map(wait_for_group).buffer_unordered(MAX_CONCURRENT_INSTALL_COUNT).try_collect().await
     }
 
     async fn check_destination(
@@ -199,6 +221,10 @@ impl RouterHandle {
 
     async fn read_registry(&self) -> Result<FeedSet> {
         self.query_stream(&build_registry_name(), Query::ListFeeds).await
+    }
+
+    async fn read_installed_set(&self, group: GroupId) -> Result<FeedSet> {
+        Ok(FeedSet::from_answer(self.submit_query(group, Query::ListFeeds).await?)?)
     }
 
     /// Returns false if the registry no longer has the version of `set`.
@@ -258,9 +284,7 @@ impl RouterHandle {
 
     /// Returns the newest of `own_set` and the sets of all other groups, which have the changes that `own_group` has lost.
     async fn find_newest_set(&self, own_group: GroupId, own_set: FeedSet) -> Result<FeedSet> {
-        let read_set = async |group| -> Result<FeedSet> {
-            Ok(FeedSet::from_answer(self.submit_query(group, Query::ListFeeds).await?)?)
-        };
+        let read_set = |group| self.read_installed_set(group);
         let groups = (0..self.get_group_count()).map(GroupId).filter(|&group| group != own_group);
         let sets = stream::iter(groups).map(read_set).buffer_unordered(MAX_CONCURRENT_INSTALL_COUNT);
         sets.try_fold(own_set, async |newest, set| Ok(max_by_key(set, newest, |set| set.version))).await
