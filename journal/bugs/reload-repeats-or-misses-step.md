@@ -1,4 +1,4 @@
-**Status: fixed,** apart from two [limits](#limits).
+**Status: open** for a regeneration whose own lookup fails or is late (see [Limits](#limits)), and otherwise fixed.
 
 # A reload during an unanswered request repeated its step, or missed its response
 
@@ -63,6 +63,7 @@ Both cases need a response that ends before a lookup finds it, and the next load
 - The route ignores `finished=true`. A page then has the same inputs as after a request that never arrived, and its only other action is the `POST`, which would run twice. So no client can fix this.
 - The lookup beside a regeneration fails, has no answer before the reload, or is overtaken by the `POST`. The page then has the same inputs whether the route names the new answer or the replaced one, and shows
   neither. Only a `POST` that waits for the lookup, or a new field that each route must accept, would tell them apart. The tests `a regeneration is sent, and hides the replaced answer, despite …` cover the first two.
+  A test that expects the new answer is marked `todo`.
 
 ## What the restored reloads found
 

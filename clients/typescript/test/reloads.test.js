@@ -321,6 +321,23 @@ test("reloads during unanswered requests", TEST_OPTIONS, async (context) => {
     );
   }
 
+  await context.test(
+    "a page gets a finished regeneration after the lookup beside it has failed",
+    { todo: "see journal/bugs/reload-repeats-or-misses-step.md" },
+    async (subtest) => {
+      const { routes, request } = await startSecondTurn((chat, routes) => {
+        routes.isLookupFailing = true;
+        return regenerateInNewTab(chat, routes);
+      });
+      await waitUntil("the first page looks up the replaced answer", () => routes.lookupCount === 1);
+      routes.isLookupFailing = false;
+      await routes.completeResponse(request);
+      const chat = routes.loadPage(request.messages);
+      subtest.after(() => chat.stop());
+      assert.equal(await resumeTexts(chat), "q1,a2");
+    },
+  );
+
   await context.test("a page repeats its lookup after failures, and reports the first", async (subtest) => {
     const { routes, savedMessages, request } = await startSecondTurn(sendQuestion);
     const errors = [];
