@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tailwater_storage::FileFormat;
-use tailwater_tiering::{OwnerHeartbeat, find_catalog, find_last_heartbeat};
+use tailwater_tiering::{BranchId, OwnerHeartbeat, find_catalog, find_last_heartbeat, has_branch};
 use tailwater_types::Priority;
 use tokio::time::sleep;
 
@@ -22,6 +22,9 @@ const FORMAT: FileFormat = FileFormat { magic: *b"TWOS", version: 1, corruption_
 /// Holds the last announced heartbeat, which an outdated copy of the bucket lacks.
 const HEARTBEAT_PATH: &str = "last-heartbeat";
 const HEARTBEAT_FORMAT: FileFormat = FileFormat { magic: *b"TWLH", ..FORMAT };
+/// Holds the branch of that heartbeat, which the bucket of another copy of the cluster lacks.
+const BRANCH_PATH: &str = "last-branch";
+const BRANCH_FORMAT: FileFormat = FileFormat { magic: *b"TWLB", ..FORMAT };
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -33,6 +36,8 @@ pub(crate) struct StoreBinding {
     is_catalog_verified: AtomicBool,
     /// The content of [`HEARTBEAT_PATH`].
     saved_heartbeat: Mutex<Option<OwnerHeartbeat>>,
+    /// What this run has written to [`BRANCH_PATH`].
+    saved_branch_id: Mutex<Option<BranchId>>,
 }
 
 impl StoreBinding {
@@ -42,6 +47,7 @@ impl StoreBinding {
             cluster: cluster.clone(),
             is_catalog_verified: AtomicBool::new(false),
             saved_heartbeat: Mutex::default(),
+            saved_branch_id: Mutex::default(),
         }
     }
 
@@ -94,6 +100,9 @@ impl StoreBinding {
         }
         if let Some(heartbeat) = self.get_saved_heartbeat() {
             self.wait_for_heartbeat(url, heartbeat).await;
+            if saved_address.is_some() {
+                self.wait_for_saved_branch(url).await;
+            }
         }
         let content = FORMAT.encode(&address);
         let result = executor.run(Priority::Checkpoint, move || disk.replace_file(PATH, &content)).await;
@@ -113,6 +122,45 @@ impl StoreBinding {
         let save_file = move || disk.replace_file(HEARTBEAT_PATH, &content);
         if let Err(error) = self.node.environment.executor.run(Priority::Background, save_file).await {
             tracing::warn!(%error, "cannot save the file `{HEARTBEAT_PATH}`");
+        }
+    }
+
+    /// Records that this directory has run in `branch_id`.
+    pub(crate) async fn save_branch(&self, branch_id: BranchId) {
+        if *self.saved_branch_id.lock() == Some(branch_id) {
+            return;
+        }
+        let (disk, content) = (self.node.environment.disk.clone(), BRANCH_FORMAT.encode(&branch_id));
+        let save_file = move || disk.replace_file(BRANCH_PATH, &content);
+        match self.node.environment.executor.run(Priority::Background, save_file).await {
+            Ok(()) => *self.saved_branch_id.lock() = Some(branch_id),
+            Err(error) => tracing::warn!(%error, "cannot save the file `{BRANCH_PATH}`"),
+        }
+    }
+
+    /// Waits while the store continues another history than this directory's, as if either is from a drill.
+    /// Raft would mix their logs.
+    async fn wait_for_saved_branch(&self, url: &str) {
+        let disk = self.node.environment.disk.clone();
+        let read_file = move || disk.read_file(BRANCH_PATH);
+        let content = self.node.environment.executor.run(Priority::Checkpoint, read_file).await;
+        let Some(branch_id) = content.ok().flatten().and_then(|content| BRANCH_FORMAT.decode(&content).ok())
+        else {
+            return;
+        };
+        let (store, cluster_id) = (&self.node.environment.object_store, self.cluster.descriptor.cluster_id);
+        loop {
+            match has_branch(store.clone(), cluster_id, branch_id).await {
+                Ok(true) => return,
+                Ok(false) => tracing::error!(
+                    url,
+                    "not starting: this data directory and this bucket have run in different copies of the cluster, \
+                     as in a drill; check object_store.*. If the directory is the drill's, start this node on an empty \
+                     one. To use it all the same, remove the file `{BRANCH_PATH}` and restart"
+                ),
+                Err(error) => tracing::warn!(url, %error, "not starting: cannot read {cluster_id}/owners/"),
+            }
+            sleep(MAX_POLL_INTERVAL).await;
         }
     }
 

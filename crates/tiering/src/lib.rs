@@ -62,7 +62,7 @@ pub use object_store::client::{DnsFuture, DnsResolver};
 pub use ownership::{
     Arbiter, Continuity, DISCARDING_OWNERSHIP_PROBE_DURATION, HeartbeatChain, OWNERSHIP_PROBE_DURATION,
     OwnerHeartbeat, OwnerListing, OwnerRecords, OwnerSessionId, Ownership, OwnershipAction,
-    create_initial_heartbeat, find_last_heartbeat, get_answer_delay,
+    create_initial_heartbeat, find_last_heartbeat, get_answer_delay, has_branch,
 };
 pub use pacing::{AdjustableRate, TieringPacing};
 pub use read::{ColdWaitReporter, ImmediateReader, StoredReadError, StoredReader};

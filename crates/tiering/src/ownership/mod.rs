@@ -20,7 +20,7 @@ pub use self::arbiter::{
 };
 pub use self::records::{
     OwnerHeartbeat, OwnerListing, OwnerRecords, create_initial_heartbeat, find_last_heartbeat,
-    get_answer_delay,
+    get_answer_delay, has_branch,
 };
 use crate::WriteAccess;
 

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Arbiter, HeartbeatChain, OwnerSessionId};
 use crate::bucket::{Bucket, RequestError, retry_with_limit};
-use crate::{CatalogError, TieringContext};
+use crate::{BranchId, CatalogError, TieringContext};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWHB", version: 1, corruption_message: "it is damaged" };
 const OWNERSHIP_PROBE_PREFIX: &str = "challenge-";
@@ -67,6 +67,25 @@ pub async fn find_last_heartbeat(
     cluster_id: ClusterId,
 ) -> Result<Option<OwnerHeartbeat>, RequestError> {
     Ok(OwnerRecords(&Bucket::new(store, cluster_id, 0)).list_records().await?.heartbeats.into_iter().max())
+}
+
+/// Returns whether a heartbeat in `store` continues `branch_id`, or is corrupt and so may.
+pub async fn has_branch(
+    store: Arc<dyn ObjectStore>,
+    cluster_id: ClusterId,
+    branch_id: BranchId,
+) -> Result<bool, CatalogError> {
+    let records = OwnerRecords(&Bucket::new(store, cluster_id, 0));
+    let listing =
+        records.list_records().await.map_err(|error| CatalogError::Unavailable(error.to_string()))?;
+    for heartbeat in listing.heartbeats {
+        match records.load_heartbeat(heartbeat).await {
+            Ok((heartbeat_chain, _)) if !heartbeat_chain.history.contains_branch(branch_id) => {}
+            Ok(_) | Err(CatalogError::Invalid { .. }) => return Ok(true),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(false)
 }
 
 /// Returns how much later a running cluster answers an ownership probe if a listing takes `listing_duration`: it finishes

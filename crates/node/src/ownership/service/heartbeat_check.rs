@@ -26,6 +26,7 @@ impl OwnershipService {
                 result.allows_deletion && result.ownership != Ownership::Contested
             });
             if is_confirmed && saved_heartbeat.replace(heartbeat) != Some(heartbeat) {
+                self.binding.save_branch(branch_id).await;
                 self.binding.save_heartbeat(heartbeat).await;
             }
             // A rollback that has been accepted, or that no heartbeat shows, can have removed the record.

@@ -14,6 +14,14 @@ use crate::{check_streams, create_streams};
 
 /// Returns the original's machines, its nodes 1 and 3, and the disk of node 2 after the drill.
 async fn run_drill(launcher: &mut Launcher, has_own_bucket: bool) -> ([Machine; 3], Vec<Process>, Machine) {
+    run_drill_at_store_url(launcher, has_own_bucket, launcher.store_url).await
+}
+
+async fn run_drill_at_store_url(
+    launcher: &mut Launcher,
+    has_own_bucket: bool,
+    store_url: &'static str,
+) -> ([Machine; 3], Vec<Process>, Machine) {
     let (machines, mut processes) = create_tiered_cluster(launcher).await;
     let snapshots = snapshot_machines(&machines);
     if has_own_bucket {
@@ -22,9 +30,11 @@ async fn run_drill(launcher: &mut Launcher, has_own_bucket: bool) -> ([Machine; 
     }
     let network = launcher.switch_to_new_network();
     launcher.address_prefix = "drill";
+    let original_url = std::mem::replace(&mut launcher.store_url, store_url);
     let drill = launcher.start_nodes(&snapshots);
     sleep(Duration::from_secs(10)).await;
     drop(drill);
+    launcher.store_url = original_url;
     (launcher.network, launcher.address_prefix) = (network, "a");
     launcher.node_stores.clear();
     processes.remove(1);
@@ -147,5 +157,53 @@ fn start_original_disk_that_drill_has_refused_after_removal_of_file() {
         machines[1].disk.remove_file(FORKED_PATH).unwrap();
         let processes = launcher.start_nodes(&machines);
         check_streams(&processes[1], 2 * STREAM_COUNT).await;
+    });
+}
+
+fn start_disk_of_drill_on_other_store_address_before_its_peers(has_power_loss: bool) {
+    run_test(async |mut launcher| {
+        let (machines, processes, disk) = run_drill_at_store_url(&mut launcher, true, "s3://drill").await;
+        // The original's heartbeats overtake those of the drill.
+        sleep(Duration::from_secs(45)).await;
+        drop(processes);
+        machines.iter().filter(|_| has_power_loss).for_each(|machine| machine.reboot(1));
+        let process = launcher.start_node(2, &disk).unwrap();
+        sleep(Duration::from_secs(3)).await;
+        let processes = [1, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        sleep(Duration::from_secs(20)).await;
+        drop(process);
+        let _process = launcher.start_node(2, &Machine::default()).unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert_streams_are_readable(&processes[0]).await;
+    });
+}
+
+#[test]
+fn hold_disk_of_drill_on_other_store_address_that_starts_before_its_peers() {
+    start_disk_of_drill_on_other_store_address_before_its_peers(false);
+}
+
+/// Without a coordinator, the original adopts the drill's addresses. See journal/bugs/disk-of-drill-supersedes-running-quorum.md.
+#[test]
+#[should_panic(expected = "groups are unavailable")]
+fn keep_addresses_beside_held_disk_of_drill_after_power_loss() {
+    start_disk_of_drill_on_other_store_address_before_its_peers(true);
+}
+
+#[test]
+fn start_disk_of_earlier_branch_at_new_store_address() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
+        processes.pop();
+        // Each restart of the other two nodes starts a branch.
+        for _ in 0..3 {
+            drop(processes);
+            processes = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap()).into();
+            sleep(Duration::from_secs(10)).await;
+        }
+        launcher.store_url = "s3://renamed";
+        let process = launcher.start_node(3, &machines[2]).unwrap();
+        wait_until(async || process.is_ready().await).await;
+        check_streams(&process, STREAM_COUNT).await;
     });
 }
