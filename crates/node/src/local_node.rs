@@ -13,6 +13,7 @@ use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use serde::de::DeserializeOwned;
 use tailwater_placement::{ClusterDescriptor, MapVersion, NodeDescriptor};
+use tailwater_replication::EpochGate;
 use tailwater_tiering::MonitoredStore;
 use tailwater_types::{
     ClusterId, ClusterSetting, ClusterVersion, LoadSample, NodeId, Priority, SettingOverrides, SettingValues,
@@ -42,6 +43,7 @@ pub(crate) struct LocalNode {
     pub admission_version: OnceLock<MapVersion>,
     /// Those of the current cluster map. They take precedence over `config`.
     pub overrides: SettingOverrides,
+    pub epoch_gate: EpochGate,
     pub sample_load: OnceLock<SampleLoad>,
     /// See [`crate::legacy_stop_time`].
     pub legacy_stop_time: OnceLock<UnixMillis>,
@@ -66,6 +68,7 @@ impl LocalNode {
             sample_load: OnceLock::new(),
             legacy_stop_time: OnceLock::new(),
             start_obstacle: Mutex::default(),
+            epoch_gate: EpochGate::default(),
             random: Mutex::new(StdRng::seed_from_u64(environment.seed)),
             config,
             environment,

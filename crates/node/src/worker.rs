@@ -176,6 +176,7 @@ impl Worker {
             group_count,
             is_restored_cluster: descriptor.restore_source.is_some(),
             seed: shard_seed,
+            epoch_gate: Some(node.epoch_gate.clone()),
             row_cache_bytes: budgets.row_cache_bytes,
             log_cache_bytes: budgets.log_bytes,
             unsaved_budget_bytes: budgets.unsaved_bytes,

@@ -65,6 +65,8 @@ pub struct ShardConfig {
     pub max_raft_append_bytes: Option<usize>,
     /// Whether the cluster keeps more than one replica of each group.
     pub expects_several_voters: bool,
+    /// Without one, a replica enters any later epoch.
+    pub epoch_gate: Option<crate::EpochGate>,
     /// Identifies the executable. A diverged replica is rebuilt only if all voters report the same one.
     pub binary_id: u32,
     /// The least time between two comparisons of a group's state checksums. Not zero.

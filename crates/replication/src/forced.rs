@@ -108,7 +108,10 @@ impl Group {
 
     /// Returns whether the replica may handle `message`. A message of a later epoch fences, replaces or erases it.
     pub(crate) fn admit_epoch(&mut self, from: NodeId, message: &RaftMessage, context: &mut Context) -> bool {
-        match self.replica.check_epoch(message) {
+        let epoch = get_epoch(message.term);
+        let is_gated = epoch > get_epoch(self.replica.get_term())
+            && context.config.epoch_gate.as_ref().is_some_and(|gate| !gate.request_epoch(epoch, from));
+        match if is_gated { EpochCheck::Fence } else { self.replica.check_epoch(message) } {
             EpochCheck::Accept => return true,
             EpochCheck::Ignore => {}
             EpochCheck::Fence => self.call_replica(context, |replica, _| replica.fence()),
@@ -121,7 +124,7 @@ impl Group {
                 }
             }
             EpochCheck::Erase => {
-                tracing::debug!(group = %self.id, epoch = get_epoch(message.term), "erasing a replica of an earlier epoch");
+                tracing::debug!(group = %self.id, epoch, "erasing a replica of an earlier epoch");
                 self.call_replica(context, |replica, environment| {
                     replica.erase(message.term);
                     if matches!(message.body, RaftBody::Removed { .. }) {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tailwater_raft::get_epoch;
+use tailwater_types::ClusterVersion;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{ForcedRecovery, RecoveryError};
@@ -39,10 +40,38 @@ impl ForcedRecovery {
             biased;
             result = self.poll_recovery_record(needs_record, &is_record_pending) => result,
             never = self.poll_peer_ids(&is_record_pending) => match never {},
+            never = self.admit_requested_epochs() => match never {},
         }
     }
 
-    /// Raft takes a replica into an epoch without the bucket. So while `is_record_pending`, the peers supply its ID.
+    /// Lets the replicas enter an epoch once this node has its ID, or the answer of a node that is in it.
+    async fn admit_requested_epochs(&self) -> Infallible {
+        loop {
+            sleep(EPOCH_POLL_INTERVAL).await;
+            let Some((epoch, sender)) = self.node.epoch_gate.take_request() else { continue };
+            let may_lack_id = self.node.versions.get_cluster_version() >= ClusterVersion::RELEASE_0_4_REPAIRS
+                && !self.recovery_records.get_recovery_ids().contains_key(&epoch);
+            if may_lack_id {
+                let addresses = Vec::from_iter(self.node.addresses.find_address(sender));
+                // The answer lacks the ID of a recovery from below that cluster version.
+                let Some(ids) = self.recovery_records.collect_peer_ids(&addresses).await.pop() else {
+                    continue;
+                };
+                self.adopt_peer_ids(ids, epoch).await;
+            }
+            self.node.epoch_gate.admit_epoch(epoch);
+        }
+    }
+
+    async fn adopt_peer_ids(&self, mut ids: RecoveryIds, epoch: u32) {
+        // No replica of this node has taken part in a later recovery.
+        ids.retain(|id_epoch, _| *id_epoch <= epoch);
+        // Only the record decides which of two nodes with different IDs must stop.
+        self.recovery_records.adopt_recovery_ids(&ids, "a running node").await.ok();
+    }
+
+    /// A replica is in an epoch without its ID after a failed save, or if its node did not know the cluster version
+    /// yet. So while `is_record_pending`, the peers supply it.
     async fn poll_peer_ids(&self, is_record_pending: &AtomicBool) -> Infallible {
         loop {
             sleep(EPOCH_POLL_INTERVAL).await;
@@ -55,11 +84,8 @@ impl ForcedRecovery {
                 continue;
             }
             let addresses = self.cluster.list_observer_addresses();
-            for mut ids in self.recovery_records.collect_peer_ids(&addresses).await {
-                // No replica of this node has taken part in a later recovery.
-                ids.retain(|id_epoch, _| *id_epoch <= epoch);
-                // Only the record decides which of two nodes with different IDs must stop.
-                self.recovery_records.adopt_recovery_ids(&ids, "a running node").await.ok();
+            for ids in self.recovery_records.collect_peer_ids(&addresses).await {
+                self.adopt_peer_ids(ids, epoch).await;
             }
             sleep(POLL_INTERVAL).await;
         }

@@ -186,6 +186,7 @@ impl TestCluster {
         let voter_ids: Vec<_> = voters.iter().copied().map(NodeId).collect();
         let create_node = |id: u32| {
             let mut config = ShardConfig {
+                epoch_gate: None,
                 node_id: NodeId(id),
                 run_id: RunId(id.into()),
                 initial_uptime: Duration::from_secs(id.into()),

@@ -112,3 +112,36 @@ fn resume_survivor_that_stale_nodes_have_refused() {
         check_streams(&survivor, STREAM_COUNT).await;
     });
 }
+
+#[test]
+fn enter_no_epoch_without_its_recovery_id() {
+    run_test(async |mut launcher| {
+        let store = crate::store_binding::connect_faulty_store(&mut launcher);
+        let (machines, processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(6)).await;
+        drop(processes);
+        let bucket = launcher.object_store.fork();
+        for is_discarded in [true, false] {
+            store.state.lock().is_down = false;
+            replace_bucket(&mut launcher, &bucket).await;
+            let machine = machines[0].copy_files();
+            let survivor = launcher.start_node(1, &machine).unwrap();
+            sleep(Duration::from_secs(5)).await;
+            recover_groups(&survivor).await;
+            let stream_count = if is_discarded { 0 } else { STREAM_COUNT };
+            create_streams(&survivor, 0..stream_count).await;
+            // Neither the bucket nor the survivor tells the ID of the discarded recovery.
+            store.state.lock().is_down = true;
+            launcher.add_faults(|faults| {
+                faults.hung_control_nodes = [1].into_iter().filter(|_| is_discarded).collect()
+            });
+            let _others = [2, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+            sleep(Duration::from_secs(30)).await;
+            launcher.add_faults(|faults| faults.hung_control_nodes.clear());
+            for name in (0..stream_count).map(build_name) {
+                let result = survivor.wait_for_router().await.inspect_stream(&name).await;
+                assert_ne!(result, Err(StreamError::NotFound.into()), "an acknowledged stream is lost");
+            }
+        }
+    });
+}
