@@ -15,5 +15,6 @@ nodes may start later. The status and `/readyz` name that wait, which the same t
 **Cost.** If the bucket is rolled back to before a recovery and all nodes restart, they need `cluster resume`. A node also exits in that state if its only running peers were down throughout the recovery.
 
 **What remains.** The directory has no ID if the test ran below cluster version 9. And `cluster resume` lets such a directory start while no original node runs. Raft itself still trusts any later epoch.
+The second case must start, because it [equals the survivor of a real recovery](stale-nodes-refuse-survivor.md) on a bucket that is rolled back. No fix was tried for the first.
 
 **Tests.** `refuse_directory_of_drill_beside_original_majority` and `start_recovered_nodes_on_earlier_bucket_after_resume` in `crates/node/tests/lifecycle/forced_recovery/drill_directories.rs` fail without the fix.

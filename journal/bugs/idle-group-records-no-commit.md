@@ -13,6 +13,6 @@ A leader has thus saved a commit after about 0.2 s, and a follower after about 0
 
 **Cost.** A worker that gets fewer than ten batches a second syncs once more after each. The effect on latency was not measured.
 
-**What remains.** A majority that is lost within that time. `keep_acknowledged_append_whose_commit_survivor_has_not_saved` is still expected to fail.
+**What remains.** A majority that is lost within that time. `keep_acknowledged_append_whose_commit_survivor_has_not_saved` is still expected to fail, and [no fix exists](undetectable-copies.md#what-cannot).
 
 **Test.** `keep_acknowledged_append_of_idle_group_on_restarted_survivor` fails without the fix.

@@ -26,8 +26,8 @@ That costs each node one GET for each heartbeat, and a trim or the discovery of 
 `keep_upload_that_no_heartbeat_follows_beside_memory_snapshot` shows the deletion itself, and is still expected to fail.
 
 **Merged objects seem unprotected.** An independent tester (a model) deleted fresh objects under load, with a script in place of a resumed snapshot. With merges, streams became unreadable in 2 of 2 runs
-(503 `storage_unavailable`). Without merges, 93 deletions lost no byte, but neither did they before the third fix, so that run does not show its gain. A merged object can have no local copy to upload again, and its sources are
-presumably deleted after `gc_grace` although it is missing. That cause is not confirmed, and no real snapshot was run. Left to try: a HEAD of the replacement, after a heartbeat, before its sources are deleted.
+(503 `storage_unavailable`). Without merges, 93 deletions lost no byte, but neither did they before the third fix, so that run does not show its gain. A merged object can have no local copy to upload again. By reading, its sources
+stay in the bucket while it is missing, because `delete_queued_objects` looks for it first. But no repair or read uses them. That cause is not confirmed, and no real snapshot was run. Left to try: a repeated merge of those sources.
 
 **Why the deletion stays.** Take the snapshot while an upload is uncommitted. In the original, the leader commits it, and the nodes trim its segments. In the copy,
 the leader crashes first, so the object is an orphan, which erasure must delete by its deadline. The copy's memory, disks and bucket equal those of a single cluster

@@ -10,7 +10,7 @@ a stream at 8 of 12 acknowledged bytes, although both directories were the lates
 | Option | Verdict |
 |---|---|
 | Ignore a position if some heartbeat in the bucket lacks its branch | Unsafe. The survivors may be the drill's, and the position the original's |
-| The same, with the last heartbeat that a survivor has saved | Not built. It is a new rule of trust that no model covers, and the streams would still be closed |
+| The same, with the last heartbeat that a survivor has saved | Built later, and dropped. See below |
 | Refuse, if empty disks in place of the unreachable voters would elect a coordinator | Chosen. No verdict changes, and after the claim the groups elect leaders without a recovery |
 
 **Fix** (ef43982b). The plan fails with 409 `bucket_in_use` if it would cut operations of a group with an outdated original directory, a heartbeat in the bucket lacks the branch of one of that node's positions,
@@ -20,6 +20,13 @@ and the metadata group needs only empty disks.
 
 **What stays open.** A drill that has replaced the stopped original's heartbeat leaves the same bucket as a later state of the cluster, so the recovery still keeps only the known commits.
 So does one whose metadata group has lost a majority, or whose nodes run on copied files.
+
+**Proof, for a replaced heartbeat.** The survivors F and G lack positions of another branch, and only F has the entry X, without knowing of its commit. In one history, that branch is a drill, and the dead leader has acknowledged X.
+In the other, the cluster has moved to the snapshots for good, before X. Its new leader has served other bytes at that offset, X was never acknowledged, and the old machines of F and G return. The disks and the bucket are equal.
+The first must keep X, and the second must cut it. The command cuts and exports it.
+
+**A failed attempt.** Without a coordinator, a node used its own last saved heartbeat to discard branches. The expected failure stayed, because the drill deletes that heartbeat. No other of 252 tests of recoveries and ownership changed,
+and none of them has a drill beside a lost majority of the metadata group. By reading it is also unsafe there: a real successor's branch is absent from that heartbeat too, until the successor deletes it.
 
 **Test.** `keep_acknowledged_append_after_drill_beside_dead_voter` in `crates/node/tests/lifecycle/forced_recovery/lost_claims.rs` fails without the fix.
 `keep_acknowledged_append_after_drill_that_has_replaced_heartbeat_of_stopped_original` is expected to fail.
