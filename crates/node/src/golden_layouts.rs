@@ -49,6 +49,7 @@ fn match_golden_layouts() {
         .trace_type::<ClusterMap>("file cluster-map")
         .trace_type::<(FileFingerprint, FingerprintRecord)>("file fingerprint")
         .trace_type::<OwnerHeartbeat>("file last-heartbeat")
+        .trace_type::<tailwater_tiering::BranchId>("file last-branch")
         .trace_type::<crate::control::RecoveryIds>("file recovery-ids")
         .trace_type::<Vec<WalPosition>>("file obsolete-positions")
         .trace_type::<ReplicaGenerations>("file outdated")

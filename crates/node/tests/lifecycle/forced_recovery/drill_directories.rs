@@ -123,7 +123,7 @@ fn enter_no_epoch_without_its_recovery_id() {
         let bucket = launcher.object_store.fork();
         for is_discarded in [true, false] {
             store.state.lock().is_down = false;
-            replace_bucket(&mut launcher, &bucket).await;
+            replace_bucket(&launcher, &bucket).await;
             let machine = machines[0].copy_files();
             let survivor = launcher.start_node(1, &machine).unwrap();
             sleep(Duration::from_secs(5)).await;
