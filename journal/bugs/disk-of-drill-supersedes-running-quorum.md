@@ -23,7 +23,7 @@ A current node that restarts beside a quorum of undetected copies now stops, whe
 
 The refusal is [saved](restart-loop-defeats-fork-refusal.md), and needs [a committed generation](interrupted-election-counts-as-fork.md).
 
-**Second fix** (@H3@). It needs no running peer. A node saves the branch of the last confirmed heartbeat in `last-branch`. If the store's address has changed since its last run, it waits while no heartbeat
+**Second fix** (7411122d). It needs no running peer. A node saves the branch of the last confirmed heartbeat in `last-branch`. If the store's address has changed since its last run, it waits while no heartbeat
 in the bucket continues that branch. A drill with its own bucket normally has another address, and the original never continues the drill's branch. That costs one small file, and a GET for each heartbeat after a change of the address.
 An original that a copy has displaced in the bucket waits too if its address changes, until an operator removes the file.
 

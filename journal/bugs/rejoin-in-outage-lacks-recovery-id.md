@@ -18,7 +18,7 @@ The two nodes were not refused, and [erased the 20 streams that the survivor had
 
 **Cost.** That check during an outage. A cluster whose last recovery has no ID also repeats the query each second until the store answers.
 
-**Second fix** (@H6@). The first left a node that stopped between entering the epoch and the answer, which took about a second with a silent peer. A message of a later epoch now only fences a replica,
+**Second fix** (d3f18299). The first left a node that stopped between entering the epoch and the answer, which took about a second with a silent peer. A message of a later epoch now only fences a replica,
 until the node has that epoch's ID or an answer from the message's sender. That sender is in the epoch, so it has the ID if there is one.
 
 **Its cost.** The first replica of a run that enters an epoch waits up to 200 ms and the leader's next message. Without the bucket, a node does not rejoin while its leader answers no control request.
