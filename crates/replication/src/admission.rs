@@ -23,6 +23,9 @@ const LOW_RATE_TICK_COUNT: u32 = 10;
 const LOW_RATE_SHARE_DIVISOR: usize = 4;
 /// With fewer writes in a tick, a delay has another cause, and less credit would not shorten it.
 const MIN_CONGESTING_WRITE_COUNT: usize = 256;
+/// Added to that count for each millisecond of a long cycle, which collects writes on purpose and lengthens their round
+/// trip. A credit near the count alone would be too small for a node's ordinary load.
+const WRITES_PER_CYCLE_MILLISECOND: usize = 40;
 /// A write waits this long for an exhausted budget before it is refused.
 const MAX_BUDGET_WAIT: Duration = Duration::from_secs(2);
 const MAX_WAITING_BYTES: usize = 2 * MAX_APPEND_BYTES;
@@ -117,7 +120,8 @@ impl Admission {
         } else {
             self.low_rate_tick_count.saturating_sub(1)
         };
-        let is_loaded = load.write_count >= MIN_CONGESTING_WRITE_COUNT;
+        let collected_count = WRITES_PER_CYCLE_MILLISECOND * cycle_length.as_millis() as usize;
+        let is_loaded = load.write_count >= MIN_CONGESTING_WRITE_COUNT + collected_count;
         let credit = if !self.waiting_writes.is_empty()
             || (is_loaded && load.max_queue_delay > TARGET_QUEUE_DELAY + cycle_length)
         {
@@ -243,12 +247,28 @@ mod tests {
         {
             let mut admission = Admission::default();
             for _ in 0..50 {
-                admission.load = TickLoad { write_count: 400, ..TickLoad::default() };
+                admission.load = TickLoad { write_count: 1200, ..TickLoad::default() };
                 admission.load.record_turn(Duration::from_millis(delay_ms));
                 admission.handle_tick(Duration::from_millis(20));
             }
             assert_eq!(admission.credit, expected_credit);
         }
+    }
+
+    /// Resubscriptions make each turn take 60 ms, and one router sends 12,500 writes a second with a round trip of two turns.
+    #[test]
+    fn keep_credit_for_ordinary_load_while_reads_delay_long_cycles() {
+        const TICK_WRITE_COUNT: usize = 750;
+        let (mut admission, mut queued_count, mut previous_count) = (Admission::default(), 0, 0);
+        for _ in 0..100 {
+            queued_count += TICK_WRITE_COUNT;
+            let write_count = queued_count.min(usize::from(admission.credit).saturating_sub(previous_count));
+            (queued_count, previous_count) = (queued_count - write_count, write_count);
+            admission.load = TickLoad { write_count, ..TickLoad::default() };
+            admission.load.record_turn(Duration::from_millis(60));
+            admission.handle_tick(Duration::from_millis(20));
+        }
+        assert_eq!(queued_count, 0, "writes wait for a credit of {}", admission.credit);
     }
 
     #[test]
