@@ -51,6 +51,10 @@ pub struct ClientBudgets {
     pub(crate) unverified_reads: Budget,
     /// In `unverified_reads`: tails, which wait longest.
     pub(crate) unverified_tails: Budget,
+    /// Appends that arrive while `uploads` is full, with a share for each token subject.
+    pub(crate) spare_appends: Budget,
+    /// Large items of batches that their leader has deferred.
+    pub(crate) repeated_items: Budget,
     /// The state of batches, and their small bodies.
     pub(crate) batches: Budget,
     /// Changes other than appends, with their small bodies.
@@ -108,6 +112,8 @@ impl ClientBudgets {
             refusals: create_child(&requests, 50),
             unverified_writes: create_child(&requests, 25),
             unverified_tails: unverified_reads.create_child(download_bytes / 8 * 7),
+            spare_appends: create_root(15),
+            repeated_items: create_root(25),
             batches: create_root(150),
             other_writes: create_root(75),
             lookups: create_root(25),
@@ -144,6 +150,7 @@ impl ClientBudgets {
                 &self.refusals,
                 &self.unverified_reads,
                 &self.unverified_tails,
+                &self.repeated_items,
                 &self.other_writes,
                 &self.lookups,
                 &self.listings,
@@ -172,6 +179,8 @@ impl ClientBudgets {
         let budgets = [
             &self.requests,
             &self.unverified_reads,
+            &self.spare_appends,
+            &self.repeated_items,
             &self.batches,
             &self.other_writes,
             &self.lookups,

@@ -39,6 +39,10 @@ impl FairBudget {
         Self { budget: budget.clone(), held_bytes: HeldBytes::default() }
     }
 
+    pub fn get_free_bytes(&self) -> usize {
+        self.budget.get_free_bytes()
+    }
+
     /// Without `client_id`, only the capacity is a limit.
     pub fn try_reserve_bytes(
         &self,

@@ -5,17 +5,21 @@
 //! They then wait in the worker's backlog, where an eviction aborts the response.
 
 use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::{Either, select};
 use tailwater_budget::Reservation;
 use tailwater_router::ClientClass;
 use tailwater_types::ByteString;
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
+use tokio::time::Instant;
 
 use super::bulk_write::convert_append;
 use super::deadline::{Deadline, refuse_queued_write};
@@ -23,8 +27,9 @@ use super::delays::report_delays;
 use super::dispatch::RequestDispatcher;
 use super::permit::RequestPermit;
 use super::write::CompleteAppend;
-use super::{BodyAborted, MAX_LIVE_BATCH_BYTES, Response, ResponseBody};
+use super::{BodyAborted, MAX_LIVE_BATCH_BYTES, Response, ResponseBody, SMALL_BODY_BYTES};
 use crate::backlog::HeldBytes;
+use crate::budgets::PROCEDURE_BYTES;
 use crate::protocol::batch::{BatchItem, write_result};
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::response::{CachePolicy, ResponseHead};
@@ -149,6 +154,7 @@ impl RequestDispatcher {
         let mut reserved_count = items.len();
         let (mut appends, timeout) = (Vec::with_capacity(items.len()), deadline.get_remaining_time());
         let (mut lines, mut shed_items, mut refusal_delay) = (Vec::new(), Vec::new(), Duration::ZERO);
+        let mut large_appends = Vec::new();
         for (index, item) in (first_index..).zip(items) {
             if let Some(delay) = self.service.shed_item(&item, class) {
                 shed_items.push((index, item.ok().map(|(head, _)| (head.name, true))));
@@ -156,16 +162,21 @@ impl RequestDispatcher {
                 continue;
             }
             match item.and_then(|(head, body)| CompleteAppend::new(head, body)) {
-                Ok(append) => appends.push((index, self.service.submit_append(append, class, timeout))),
+                Ok(append) => {
+                    if append.get_byte_count() > SMALL_BODY_BYTES {
+                        large_appends.push((index, append.clone()));
+                    }
+                    appends.push((index, self.service.submit_append(append, class, timeout)));
+                }
                 Err(problem) => self.record_result(index, Err(problem), &mut lines),
             }
         }
         if !shed_items.is_empty() {
             refusal_delay = self.service.choose_refusal_delay(refusal_delay);
         }
-        let mut refusal_timer = std::pin::pin!(tokio::time::sleep(refusal_delay));
-        let mut response_end = std::pin::pin!(sender.closed());
-        std::future::poll_fn(|context| {
+        let mut refusal_timer = pin!(tokio::time::sleep(refusal_delay));
+        let mut response_end = pin!(sender.closed());
+        poll_fn(|context| {
             if !shed_items.is_empty() && refusal_timer.as_mut().poll(context).is_ready() {
                 shed_items.drain(..).for_each(|(index, stream)| {
                     let problem = self.service.refuse_shed_write().set_renewed_stream(stream);
@@ -178,14 +189,21 @@ impl RequestDispatcher {
                     || self.service.permits.admit_cold_wait(&mut reservation.borrow_mut().permit);
                 let poll =
                     self.service.router.poll_with_cold_waits(|| append.poll_unpin(context), admit_wait);
-                let poll = poll.map_err(|problem| self.service.delay_write_retry(problem));
-                poll.map(|result| self.record_result(*index, result, &mut lines)).is_pending()
+                let Poll::Ready(result) = poll else { return true };
+                let large_append =
+                    large_appends.extract_if(.., |(other_index, _)| other_index == index).next();
+                let is_repeated = large_append.is_some_and(|item| {
+                    result.as_ref().is_err_and(Problem::is_overload)
+                        && self.try_repeat_item(item, deadline, &sender, &reservation)
+                });
+                if !is_repeated {
+                    let result = result.map_err(|problem| self.service.delay_write_retry(problem));
+                    self.record_result(*index, result, &mut lines);
+                }
+                false
             });
-            let hold_lines = |lines: Vec<u8>| {
-                self.service.worker.backlog.hold_bytes(lines.into_boxed_slice().into(), 0, Waker::noop())
-            };
             if !lines.is_empty() {
-                _ = sender.send(hold_lines(std::mem::take(&mut lines)));
+                self.send_lines(std::mem::take(&mut lines), &sender);
             }
             let pending_count = appends.len() + shed_items.len();
             // One item of a group without a leader must not hold the memory of all others.
@@ -201,6 +219,49 @@ impl RequestDispatcher {
             if pending_count == 0 { Poll::Ready(()) } else { response_end.as_mut().poll(context) }
         })
         .await;
+    }
+
+    /// Continues a large item that was refused as overloaded like a single bulk append. Returns false if the time or
+    /// the memory does not suffice. It has its own task, because its batch's part must release its admission.
+    #[cold]
+    fn try_repeat_item(
+        self: &Rc<Self>,
+        (index, append): (usize, CompleteAppend),
+        deadline: Deadline,
+        sender: &mpsc::UnboundedSender<HeldBytes>,
+        reservation: &Rc<RefCell<BatchMemory>>,
+    ) -> bool {
+        let (name, byte_count) = (append.get_name().clone(), append.get_byte_count());
+        let memory =
+            self.service.metrics.budgets.repeated_items.try_reserve_bytes(byte_count + PROCEDURE_BYTES);
+        let Some(memory) = memory.filter(|_| Instant::now() < deadline.get_queue_end()) else { return false };
+        let (dispatcher, sender, reservation) = (self.clone(), sender.clone(), reservation.clone());
+        spawn_local(async move {
+            let (service, _memory) = (&dispatcher.service, memory);
+            let mut write = pin!(service.run_bulk_append(name, byte_count, deadline, async || Ok(append)));
+            let write = poll_fn(|context| {
+                let admit_wait = || service.permits.admit_cold_wait(&mut reservation.borrow_mut().permit);
+                service.router.poll_with_cold_waits(|| write.poll_unpin(context), admit_wait)
+            });
+            if let Either::Right((result, _)) = select(pin!(sender.closed()), write).await {
+                let mut lines = Vec::new();
+                dispatcher.record_result(
+                    index,
+                    result.map_err(|problem| service.delay_write_retry(problem)),
+                    &mut lines,
+                );
+                dispatcher.send_lines(lines, &sender);
+            }
+        });
+        true
+    }
+
+    fn send_lines(&self, lines: Vec<u8>, sender: &mpsc::UnboundedSender<HeldBytes>) {
+        _ = sender.send(self.service.worker.backlog.hold_bytes(
+            lines.into_boxed_slice().into(),
+            0,
+            Waker::noop(),
+        ));
     }
 
     fn record_result(&self, index: usize, result: Result<ResponseHead, Problem>, lines: &mut Vec<u8>) {

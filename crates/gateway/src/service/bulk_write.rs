@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use tailwater_router::ClientClass;
-use tailwater_types::MediaType;
+use tailwater_types::{MediaType, StreamName};
 
 use super::deadline::Deadline;
 use super::delays::report_delays;
@@ -14,6 +14,7 @@ use super::{Response, SMALL_BODY_BYTES, StreamService};
 use crate::protocol::json;
 use crate::protocol::problem::Problem;
 use crate::protocol::request::{AppendHead, check_stored_size, convert_to_stored_form};
+use crate::protocol::response::ResponseHead;
 use crate::scheduler::BulkWrite;
 
 /// Like [`convert_to_stored_form`]. Validating the largest JSON array takes about 100 ms.
@@ -54,11 +55,25 @@ impl StreamService {
         body: Bytes,
         deadline: Deadline,
     ) -> Result<Response, Problem> {
-        let (name, is_submitted) = (head.name.clone(), Cell::new(false));
+        let (name, byte_count) = (head.name.clone(), body.len());
+        let build_append = async || {
+            convert_append(head, body).await.and_then(|(head, body)| CompleteAppend::new(head, body))
+        };
+        self.run_bulk_append(name, byte_count, deadline, build_append).await.map(Response::from)
+    }
+
+    /// Calls `build_append` once `byte_count` bytes are admitted, and submits its result until that is not deferred.
+    pub(super) async fn run_bulk_append(
+        &self,
+        name: StreamName,
+        byte_count: usize,
+        deadline: Deadline,
+        build_append: impl AsyncFnOnce() -> Result<CompleteAppend, Problem>,
+    ) -> Result<ResponseHead, Problem> {
+        let is_submitted = Cell::new(false);
         let execute = async {
-            let admission = deadline.limit_admission(self.admit_bytes(body.len())).await?;
-            let (byte_count, (head, body)) = (body.len(), convert_append(head, body).await?);
-            let append = CompleteAppend::new(head, body)?;
+            let admission = deadline.limit_admission(self.admit_bytes(byte_count)).await?;
+            let append = build_append().await?;
             let submit = async || {
                 is_submitted.set(true);
                 let result = self
@@ -67,7 +82,7 @@ impl StreamService {
                 is_submitted.set(false);
                 result
             };
-            self.run_admitted_write(admission, byte_count, deadline, submit).await.map(Response::from)
+            self.run_admitted_write(admission, byte_count, deadline, submit).await
         };
         // Only the router knows whether a submitted append is delayed or parked.
         let report_delay = || {

@@ -138,6 +138,7 @@ pub struct PermitRequest<'a> {
 pub struct PermitBudgets {
     uploads: FairBudget,
     bulk_uploads: FairBudget,
+    spare_appends: FairBudget,
     batches: FairBudget,
     writes: FairBudget,
     tails: FairBudget,
@@ -156,6 +157,7 @@ impl PermitBudgets {
         Self {
             uploads: FairBudget::new(&budgets.uploads),
             bulk_uploads: FairBudget::new(&budgets.bulk_uploads),
+            spare_appends: FairBudget::new(&budgets.spare_appends),
             batches: FairBudget::new(&budgets.batches),
             writes: FairBudget::new(&budgets.other_writes),
             tails: FairBudget::new(&budgets.tails),
@@ -189,7 +191,11 @@ impl PermitBudgets {
             PermitClass::Append | PermitClass::Batch | PermitClass::Write if is_bulk => {
                 reserve(&self.bulk_uploads, None, "request bodies")
             }
-            // Shedding makes appends fair.
+            // Shedding makes complete appends fair, but incomplete bodies can leave no memory for another one.
+            PermitClass::Append if self.uploads.get_free_bytes() < byte_count + SMALL_BODY_BYTES => {
+                reserve(&self.spare_appends, client_id, "request bodies")
+                    .or_else(|_| reserve(&self.uploads, None, "request bodies"))
+            }
             PermitClass::Append => reserve(&self.uploads, None, "request bodies"),
             PermitClass::Batch => reserve(&self.batches, client_id, "batches"),
             PermitClass::Write => reserve(&self.writes, client_id, "writes"),

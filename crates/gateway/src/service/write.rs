@@ -54,6 +54,14 @@ impl CompleteAppend {
         };
         Ok(Self { name, operation, condition: conditions.incarnation, trace })
     }
+
+    pub fn get_name(&self) -> &StreamName {
+        &self.name
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.operation.get_byte_count()
+    }
 }
 
 impl StreamService {

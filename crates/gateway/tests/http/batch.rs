@@ -7,8 +7,9 @@ use tailwater_gateway::GatewayConfig;
 use tailwater_types::limits::{MAX_APPEND_BYTES, MAX_BATCH_ITEM_COUNT};
 use tailwater_types::{Append, Bytes, Operation, Request, StreamName, Unavailability};
 
-use crate::client::{Client, JSON, TEXT};
-use crate::server::{run_test, run_test_with_config};
+use crate::backpressure::start_http2;
+use crate::client::{Client, JSON, TEXT, connect_in_memory};
+use crate::server::{run_test, run_test_with_config, wait_until};
 
 fn encode_item(stream: &str, sequence: u64, data: &str, extra_fields: Value) -> String {
     let mut line = json!({
@@ -151,4 +152,66 @@ fn serve_batches_beside_others_with_unread_results_or_an_unanswered_item() {
             assert_eq!(send_batch(&server.create_http1_client(), &items[1..]).await.len(), items.len() - 1);
         });
     }
+}
+
+#[test]
+fn repeat_large_items_that_their_leader_defers() {
+    // The second batch is submitted in parts.
+    for item_count in [1, 12] {
+        run_test(async |server| {
+            let (client, data) = (server.create_http2_client().await, "x".repeat(100_000));
+            let names: Vec<_> = (0..item_count).map(|index| format!("s{index}")).collect();
+            for name in &names {
+                client.create_stream(name, &[TEXT], "").await;
+            }
+            let mut items: Vec<_> =
+                names.iter().map(|name| encode_item(name, 0, &data, Value::Null)).collect();
+            items.push(encode_item("small", 0, "x", Value::Null));
+            server.refusal.set(Some(Unavailability::GroupOverloaded));
+            let (refusal, mut has_small_item, mut attempt_count) = (server.refusal.clone(), false, 0);
+            server.set_reply_delay(move |request| {
+                let is_small = matches!(request, Request::Write(command) if command.name.as_str() == "small");
+                attempt_count += usize::from(has_small_item);
+                has_small_item |= is_small;
+                if attempt_count > 3 * item_count {
+                    refusal.set(None);
+                }
+                Duration::ZERO
+            });
+            let results: Vec<_> = send_batch(&client, &items).await.iter().map(summarize_result).collect();
+            assert_eq!(results[..item_count], vec!["200 100000"; item_count]);
+            assert_eq!(results[item_count], "503 overloaded");
+            for name in &names {
+                assert_eq!(client.send_get(name).await.read_body().await, data);
+            }
+            wait_until(|| server.gateway.get_metrics().budgets.get_request_bytes() == 0).await;
+        });
+    }
+}
+
+#[test]
+fn bound_repeated_items_and_end_them_with_their_client() {
+    let config = GatewayConfig { max_buffered_body_bytes: 2 * MAX_APPEND_BYTES, ..Default::default() };
+    run_test_with_config(config, async |server| {
+        server.refusal.set(Some(Unavailability::GroupOverloaded));
+        tokio::time::pause();
+        let items = encode_item("s", 0, &"x".repeat(100_000), Value::Null).repeat(70);
+        // The head waits for the first result, which is that of an item beyond the budget.
+        let mut sender = start_http2(connect_in_memory(&server.gateway), 1 << 20).await;
+        let request = http::Request::post("http://test/v1/batch").body(()).unwrap();
+        let (response, mut body) = sender.send_request(request, false).unwrap();
+        body.send_data(items.into(), true).unwrap();
+        let _response = response.await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let budgets = &server.gateway.get_metrics().budgets;
+        let request_bytes = budgets.get_request_bytes();
+        assert!(
+            (3 << 20..(4 << 20) + (64 << 10)).contains(&request_bytes),
+            "request_bytes is {request_bytes}"
+        );
+        assert!(server.is_reported_as_delayed("s"));
+        body.send_reset(h2::Reason::CANCEL);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(budgets.get_request_bytes(), 0);
+    });
 }

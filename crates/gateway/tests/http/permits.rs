@@ -221,6 +221,21 @@ fn admit_a_burst_of_listings_or_health_checks_from_one_client() {
     }
 }
 
+/// Expected to fail. See `journal/bugs/large-bursts-are-refused-or-reset.md`.
+#[test]
+#[should_panic(expected = "reads were refused")]
+fn admit_a_burst_of_reads_from_the_end() {
+    run_with_smallest_worker(async |server| {
+        server.ignore_requests();
+        pause();
+        let input = encode_requests(2000, "GET /v1/stream/s?tail_bytes=1", &[], "");
+        let _socket = send_input(&server, &input).await;
+        sleep(Duration::from_millis(50)).await;
+        let refused_count = server.gateway.get_metrics().server_errors.get_value();
+        assert!(refused_count == 0, "{refused_count} reads were refused");
+    });
+}
+
 #[test]
 fn reset_only_the_blocked_responses_beyond_half_of_their_budget_while_memory_is_low() {
     run_with_smallest_worker(async |server| {

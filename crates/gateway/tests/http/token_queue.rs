@@ -6,8 +6,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use tailwater_access::{Action, KeySet, Scope, Selector, SharedKeys, TokenIssuer};
 use tailwater_gateway::GatewayConfig;
+use tokio::io::AsyncWriteExt;
 
-use crate::client::TEXT;
+use crate::client::{TEXT, connect_in_memory};
 use crate::server::{run_test_with_config, wait_until};
 
 fn create_issuer() -> TokenIssuer {
@@ -103,4 +104,52 @@ fn keep_tails_and_their_connections_for_other_subjects() {
             assert!(tails.iter().all(|tail| tail.get_status() == 200));
         });
     }
+}
+
+/// Fills the budget of appends with bodies that lack their last byte, on many connections of `subject`. Returns
+/// whether a small append and one of 60 KB by the subject `other` are then stored.
+fn append_beside_incomplete_bodies(subject: Option<&str>) -> bool {
+    let (issuer, is_stored) = (create_issuer(), Cell::new(true));
+    let config = if subject.is_some() { build_config(&issuer) } else { GatewayConfig::default() };
+    run_test_with_config(GatewayConfig { max_buffered_body_bytes: 16 << 20, ..config }, async |server| {
+        let build_target = |name| if subject.is_some() { build_target(&issuer, name) } else { "s".into() };
+        let (client, other_target) = (server.create_memory_client(), build_target("other"));
+        let target = build_target(subject.unwrap_or_default());
+        client.create_stream(&target, &[TEXT], "").await;
+        client.append_bytes(&other_target, &[TEXT], "x").await;
+        tokio::time::pause();
+        let mut sockets = Vec::new();
+        for (connection_count, body_bytes) in [(400, 60_000), (300, 2)] {
+            let headers = format!("host: test\r\ncontent-type: text/plain\r\ncontent-length: {body_bytes}");
+            let input = format!(
+                "POST /v1/stream/{target} HTTP/1.1\r\n{headers}\r\n\r\n{}",
+                "x".repeat(body_bytes - 1)
+            );
+            for _ in 0..connection_count {
+                let mut socket = connect_in_memory(&server.gateway);
+                socket.write_all(input.as_bytes()).await.unwrap();
+                sockets.push(socket);
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        }
+        let request_bytes = server.gateway.get_metrics().budgets.get_request_bytes();
+        assert!((15 << 20..19 << 20).contains(&request_bytes), "request_bytes is {request_bytes}");
+        for body_bytes in [1, 60_000] {
+            let reply = client.send("POST", &other_target, &[TEXT], "x".repeat(body_bytes)).await;
+            is_stored.set(is_stored.get() && reply.get_status() == 204);
+        }
+    });
+    is_stored.get()
+}
+
+#[test]
+fn store_appends_of_other_subjects_beside_incomplete_bodies_on_many_connections() {
+    assert!(append_beside_incomplete_bodies(Some("greedy")));
+}
+
+/// Expected to fail. See `journal/bugs/incomplete-bodies-refuse-appends.md`.
+#[test]
+#[should_panic(expected = "an append was refused")]
+fn store_appends_beside_incomplete_bodies_without_a_subject() {
+    assert!(append_beside_incomplete_bodies(None), "an append was refused");
 }

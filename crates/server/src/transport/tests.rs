@@ -400,6 +400,47 @@ async fn report_backlog_while_a_frame_is_incomplete() {
     LocalSet::new().run_until(test).await;
 }
 
+/// Expected to fail. See `journal/bugs/waiting-reads-bounded-only-by-count.md`.
+#[tokio::test]
+#[should_panic(expected = "bytes of incomplete messages")]
+async fn bound_the_total_of_incomplete_messages() {
+    const MEMORY_BUDGET_BYTES: usize = 256 << 20;
+    let test = async {
+        let (address, _mailboxes) = start_receiver().await;
+        let mut frames = frame::FrameWriter::default();
+        frames.push_value(&build_write("s", 8 << 20));
+        frames.finish_frame();
+        let (_, input) = frames.get_unsent_bytes().split_last().unwrap();
+        let (mut streams, mut accepted_bytes) = (Vec::new(), 0);
+        for source in (10..50).map(NodeId) {
+            let hello = handshake::Hello::Messages(handshake::LinkHeader {
+                accepted_versions: VersionRange::SUPPORTED,
+                cluster_id: CLUSTER,
+                source,
+                source_worker: None,
+                connection_id: 1,
+                destination: RECEIVER,
+                follows_loss: false,
+            });
+            let (mut stream, _) =
+                handshake::connect_to_peer(&PeerSecurity::default(), &address, &hello).await.unwrap();
+            if !matches!(
+                tokio::time::timeout(Duration::from_secs(30), stream.write_all(input)).await,
+                Ok(Ok(()))
+            ) {
+                break;
+            }
+            accepted_bytes += input.len();
+            streams.push(stream);
+        }
+        assert!(
+            accepted_bytes < MEMORY_BUDGET_BYTES,
+            "the node has accepted {accepted_bytes} bytes of incomplete messages"
+        );
+    };
+    LocalSet::new().run_until(test).await;
+}
+
 fn build_write(name: &str, byte_count: usize) -> Message {
     let data = vec![7; byte_count].into();
     let append = Append { media_type: None, data, producer: None, stream_sequence: None, close: None };
