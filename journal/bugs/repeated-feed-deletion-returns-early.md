@@ -6,7 +6,7 @@
 
 **Cause.** A deletion changes the registry first, and then every group and partition. The repetition got 404 from the registry alone, and all clients take that as success.
 
-**Fix.** Before a `DELETE` answers 404, it asks every group for its feeds, and installs the registry's set where that is missing. A leader answers this query only once it has removed its partitions of deleted feeds.
+**Fix** (ccea7819). Before a `DELETE` answers 404, it asks every group for its feeds, and installs the registry's set where that is missing. A leader answers this query only once it has removed its partitions of deleted feeds.
 No format changes.
 
 | Rejected without a trial | Why |

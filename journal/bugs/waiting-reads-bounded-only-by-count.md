@@ -10,5 +10,10 @@ The leader's own tasks need none either.
 **Cost.** One reservation for each further request in a group's queue. Those first requests can take about 20 KiB for each led group.
 
 **What remains.** A node bounds the total of its outgoing queues, also as a forwarder. It assembles one incomplete message for each incoming connection, without a total.
+[Grants](large-appends-from-many-nodes-exceed-memory.md) bound the large writes that reach a leader, but not the entries that many leaders send to one follower, nor what a forwarder carries.
 
-**Test.** `bound_bytes_of_requests_that_wait_for_a_quorum` in `crates/replication` fails without the fix.
+No fix was built. Pausing a connection would also hold its heartbeats and votes. Resetting one would make the outcome of its writes unknown, and repeat its large message. A sound fix needs credit for the bulk queue of each link,
+and so a new cluster version.
+
+**Tests.** `bound_bytes_of_requests_that_wait_for_a_quorum` in `crates/replication` fails without the fix. `bound_the_total_of_incomplete_messages` in `crates/server` is expected to fail: 40 connections
+each send all but one byte of 8 MiB, and the reader accepts over 256 MiB.
