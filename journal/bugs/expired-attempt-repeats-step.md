@@ -17,6 +17,9 @@
 **Second fix.** That search still missed a running attempt after nine removed ones, and no fixed number of reads can cover every count. So each attempt from the tenth on is an empty fork of its predecessor.
 A removed source stays soft-deleted exactly as long as it has a fork, and the search passes such names. The cluster thus keeps a chain from the ninth name to the last attempt, without any content.
 
+A fork needs a token that can also read its source. With a token for each single name, the tenth attempt therefore failed, as an independent tester (a model) found. It is then created without a fork,
+so such a route still misses a running attempt after nine removed ones. `a token that allows no fork still gets each attempt` fails without that.
+
 **Cost.** A request that continues an assistant message takes one more round trip of eight reads, and waits for their groups. A question or regeneration is unchanged.
 A purge of the ninth or a later attempt also deletes its successors, and they inherit its expiry unless the route sets `ttlSeconds`.
 

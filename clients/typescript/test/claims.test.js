@@ -105,6 +105,16 @@ test("claims of responses", TEST_OPTIONS, async (context) => {
     for (const failureCount of [9, 10, 40]) await claimAfterRemovedFailures(failureCount);
   });
 
+  await context.test("a token that allows no fork still gets each attempt", async () => {
+    const refuseForks = async (url, request) =>
+      request.headers["Stream-Forked-From"]
+        ? new Response(null, { status: 401, headers: { "Stream-Error-Code": "token_insufficient" } })
+        : fetch(url, request);
+    const client = new Client({ endpoints, fetch: refuseForks });
+    for (let index = 0; index < 11; index++)
+      await (await claimResponse(client, "unforked/", buildRequest(1))).producer.close("failed");
+  });
+
   await context.test("one request wins each of many attempts, and their names are freed", async () => {
     const client = new Client({ endpoints });
     const streams = [];

@@ -101,11 +101,21 @@ export async function claimResponse(
   for (let attemptIndex = lastIndex; ; attemptIndex++) {
     let stream = getAttempt(attemptIndex);
     try {
-      if (attemptIndex <= SEARCH_WINDOW_SIZE) {
+      const createStream = async () => {
         await stream.create({ ...options, writerTimeoutSeconds, contentType: "application/json" });
+        return stream;
+      };
+      if (attemptIndex <= SEARCH_WINDOW_SIZE) {
+        await createStream();
       } else if (attemptIndex > lastIndex) {
         const forkOptions = { ...options, writerTimeoutSeconds, offset: 0 };
-        stream = await getAttempt(attemptIndex - 1).fork(stream.name, forkOptions);
+        stream = await getAttempt(attemptIndex - 1)
+          .fork(stream.name, forkOptions)
+          .catch((error) => {
+            // A token for a single name cannot read the source.
+            if (!hasErrorCode(error, "token_insufficient")) throw error;
+            return createStream();
+          });
       }
       if (!header.data || (await stream.tryAppendOnce(CLAIM_CHUNK)))
         return { stream, producer: stream.createMessageProducer() };
