@@ -15,6 +15,6 @@ requests already hold every connection. The Rust client has no such limit.
 A developer (a model) later found, with a mock, that Python's renewals still waited behind the lookups of new producers, which for an archived stream also wait for the store. Keep-alives now have their own
 class. TypeScript sends them with its appends. In both clients, a hot read can still wait behind cold ones, and a creation behind writes to archived streams.
 
-**Cost.** With these classes and [that of retries](stalled-groups-hold-retry-window.md), an endpoint can get 192 connections from a Python client instead of 64, and 352 from a TypeScript client instead of 96. A browser's own limit of six is unchanged.
+**Cost.** An endpoint can get 160 connections from a Python client instead of 64, and 288 from a TypeScript client instead of 96. A browser's own limit of six is unchanged.
 
 **Tests.** `test_renew_and_close_beside_slow_requests`, `test_renew_beside_producers_of_archived_streams`, and `a producer and a closure do not wait behind slow …` in `retries.test.js`.

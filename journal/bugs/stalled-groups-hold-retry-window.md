@@ -14,19 +14,25 @@ held the window for a whole attempt.
 | Replace it by pacing at a least rate | Not built. A slower link would collapse again, and at 32 KB/s each stalled append would still cost the others 3 s |
 | Admit the appends with the fewest timeouts first | Not built. On a slow link, those that need a longer attempt would starve |
 | Look up the stream before the second retry | Built first. Each stalled append still held the window once, and 20 of them delayed a healthy one by 24 s of virtual time |
-| Look it up before every retry | Chosen |
+| Look it up before every retry | Landed in 19c3780f, and replaced. See below |
+| Send a keep-alive before every retry, in the batches of the appends | Chosen |
 
-**Fix.** An append enters the window only when a lookup of its stream has been answered, which needs the group's quorum. The lookups have their own connections. They share the append's retry timeout,
-and the time of a successful one is not counted. Appends below 1 KiB need neither the lookup nor the window, as in release 0.3, because thousands of single lookups would cost more than their batches.
+**The lookups caused a regression,** which another independent tester (a model) found. Each took one of 32 or 64 connections, so those of healthy groups waited behind those of stalled ones. With 2,000 to
+4,000 producers of 1,100 bytes beside two paused nodes of five, appends of healthy groups took 54 to 76 s instead of 3 s.
+
+**Fix.** An append enters the window only when a keep-alive for its stream has been answered, which needs the group's quorum. A batch has up to 1,000 of them, and each gets its own result.
+They share the append's retry timeout. A first version did not count the time of a successful one, and the test of a dead link then ended after 145 s instead of within 120 s.
+Appends below 1 KiB need neither the keep-alive nor the window, as in release 0.3.
 
 | Case, on real processes | Result after the fix |
 |---|---|
-| The tester's, TypeScript, one run | No failure, and a longest append of 11 s instead of 68 to 88 s. Two runs of the first version had the same result |
-| The same in Python, one run | No failure, 8 s |
-| 200 appends of 25 KB and ten chats at 500 kbit/s, one run for each client | No failure, in 113 s (TypeScript) and 122 s (Python). Without the lookups, both took 118 s |
-| [Chats beside uploads](retry-window-starves-small-appends.md), one run for each client | No failure, and longest appends of 12 and 18 s |
+| The first tester's, TypeScript, one run | No failure, and a longest append of 18 s instead of 68 to 88 s. With lookups it was 11 s |
+| The second tester's, with 4,000 TypeScript or 2,000 Python producers, one run each | No failure, 3 s |
+| 200 appends of 25 KB and ten chats at 500 kbit/s, one run for each client | No failure, in 113 s (TypeScript) and 130 s (Python). Without keep-alives, both took 118 s |
+| [Chats beside uploads](retry-window-starves-small-appends.md), one run for each client | No failure, and longest appends of 11 and 10 s |
 
-**Cost.** Each retry of at least 1 KiB after a timeout takes one more request, and an endpoint can get 32 more connections from Python, or 64 from TypeScript. This was not measured at the peak load.
-A group that loses its quorum just after the lookup still holds the window for one attempt. Thousands of appends below 1 KiB can again share a slow link until they time out.
+**Cost.** Each retry of at least 1 KiB after a timeout takes one more round trip, and renews its stream's writer timeout. This was not measured at the peak load.
+A group that loses its quorum just after the keep-alive still holds the window for one attempt. Thousands of appends below 1 KiB can again share a slow link until they time out.
 
-**Tests.** `a retry of … bytes does not wait for groups without a quorum` in `retries.test.js`, and `test_repeat_append_beside_groups_without_quorum`, fail without the fix.
+**Tests.** `a retry of … bytes does not wait for groups without a quorum` in `retries.test.js`, and `test_repeat_append_beside_groups_without_quorum`, fail without either version.
+`a retry does not wait for 2,000 stalled producers` and `test_batch_keep_alives_of_appends_that_have_timed_out` fail with the lookups. They check that none is sent; only the tester's script showed the delay.

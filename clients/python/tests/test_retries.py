@@ -1,6 +1,9 @@
 """Which requests wait for each other, and which failures end an operation. A mock stands for the nodes."""
 
 import asyncio
+import json
+import math
+import re
 import socket
 import time
 from collections.abc import Awaitable, Callable
@@ -262,6 +265,29 @@ async def test_repeat_append_beside_groups_without_quorum() -> None:
         await poll_until(lambda: len(stalled_paths) == 20, time.monotonic() + 30)
         producer = client.get_stream("healthy").create_producer()
         await asyncio.wait_for(producer.append(bytes(value_bytes)), 15)
+
+
+async def test_batch_keep_alives_of_appends_that_have_timed_out() -> None:
+    batches: list[list[dict[str, object]]] = []
+
+    def answer_request(request: httpx.Request) -> httpx.Response:
+        if request.url.path != "/v1/batch":
+            assert not batches or request.method != "HEAD"
+            return httpx.Response(204 if "/v1/stream/" in request.url.path else 404, headers=STREAM_HEADERS)
+        batches.append([json.loads(line) for line in re.findall(rb"\{.*\}", request.content)])
+        if len(batches) == 1:
+            raise TimeoutError
+        results = [
+            {"index": index, "status": 200, "stream-next-offset": "1_1"} for index in range(len(batches[-1]))
+        ]
+        return httpx.Response(200, content="".join(f"{json.dumps(result)}\n" for result in results))
+
+    http_client = httpx.AsyncClient(transport=httpx.MockTransport(answer_request))
+    async with AsyncClient(["http://a.test", "http://b.test"], http_client=http_client) as client:
+        producers = [client.get_stream(str(index)).create_producer() for index in range(100)]
+        await poll_until(lambda: all(producer._is_bound for producer in producers), math.inf)
+        await asyncio.gather(*(producer.append("x" * 1100) for producer in producers))
+    assert [("stream-keep-alive" in item, item["length"]) for item in batches[1]] == [(True, 0)] * 100
 
 
 @pytest.mark.parametrize("attempt_seconds", [0, 20])

@@ -8,7 +8,7 @@ import { IdleTimeoutError } from "./attempt.js";
 import { Batch, type BatchResult, BatchResultParser } from "./batch.js";
 import type { Endpoint } from "./endpoints.js";
 import { ResponseError, RetryTimeoutError } from "./errors.js";
-import { buildStreamPath, parseOffset, type ResultHeaders } from "./protocol.js";
+import { parseOffset, type ResultHeaders } from "./protocol.js";
 import { isRetryable, RetryState } from "./retry.js";
 import { MIN_WAITING_BYTES, RetryWindows } from "./retry-window.js";
 import { CAN_SHARE_WORK } from "./runtime.js";
@@ -68,11 +68,12 @@ export class Batcher {
   }
 
   /** Renews the writer timeout. The result has the `Producer-Expected-Seq` of the producer's epoch. */
-  sendKeepAlive(source: AppendSource): Promise<ResultHeaders> {
+  sendKeepAlive(source: AppendSource, retryState?: RetryState): Promise<ResultHeaders> {
     return new Promise((resolve, reject) => {
       const handleResult = ({ result, failure }: Append) =>
         result ? resolve(result) : reject(failure?.error);
       const append = new Append(source, undefined, "", 0, undefined, { handleResult });
+      append.retryState = retryState;
       this.submitAppend(append);
     });
   }
@@ -298,21 +299,14 @@ export class Batcher {
     if (append.source.isAborted()) await state.prepareRetry(error, endpoint);
   }
 
-  /** Resolves when the group of `append` answers a lookup. Until then, `append` would only stall the others. */
+  /** Resolves when the group of `append` answers a keep-alive. Until then, `append` would only stall the others. */
   async #waitForGroup({ source }: Append, state: RetryState): Promise<void> {
-    const startTime = performance.now();
-    const request = { method: "HEAD", path: buildStreamPath(source.name), query: { incarnation: "true" } };
     try {
-      await source.connection.sendRequest(
-        { ...request, signal: source.signal, requestClass: "retry" },
-        () => {},
-        state,
-      );
+      await this.sendKeepAlive(source, state);
     } catch (error) {
       // The append reports its own refusals.
       if (error instanceof RetryTimeoutError || source.isAborted()) throw error;
     }
-    state.extendTimeout(performance.now() - startTime);
   }
 
   /** Its producer submits `append` again after its predecessors, and its retry timeout starts only then. */

@@ -19,9 +19,8 @@ const MAX_BUSY_SILENCE_MS = 1000;
  * - `write`: other writes, with their lookups.
  * - `read`: pages and metadata, which can wait for the object store.
  * - `long-running`: a healthy node answers these slowly, so they have the longest idle timeout.
- * - `retry`: the lookups of appends that have timed out, whose groups may have no quorum.
  */
-export type RequestClass = "producer" | "write" | "read" | "long-running" | "retry";
+export type RequestClass = "producer" | "write" | "read" | "long-running";
 
 /** Grants permits in the order of the requests. */
 export class Semaphore {
@@ -67,7 +66,6 @@ export class Endpoint {
     producer: new Semaphore(MAX_OTHER_REQUEST_COUNT),
     write: new Semaphore(MAX_OTHER_REQUEST_COUNT),
     read: new Semaphore(MAX_OTHER_REQUEST_COUNT),
-    retry: new Semaphore(MAX_OTHER_REQUEST_COUNT),
     "long-running": new Semaphore(MAX_OTHER_REQUEST_COUNT),
   };
   /** The last time at which it has acknowledged an append. */

@@ -194,7 +194,7 @@ function createSharedLink(bytesPerMs) {
       if (!timer) timer = setTimeout(transferBytes, tickMs);
     });
     if (!url.endsWith("/v1/batch")) return buildSuccess();
-    const items = new TextDecoder().decode(body).match(/"producer-seq"/g);
+    const items = new TextDecoder().decode(body).match(/\{"stream":/g);
     const buildLine = (_, index) =>
       `{"index":${index},"status":200,"stream-next-offset":"${formatOffset(1)}"}\n`;
     return new Response(items.map(buildLine).join(""));
@@ -278,6 +278,43 @@ for (const [stalledCount, byteCount] of [
     assert.ok(delayMs < 20_000, `the healthy stream's append has taken ${delayMs} ms after the outage`);
   });
 }
+
+test("a retry does not wait for 2,000 stalled producers", TEST_OPTIONS, async () => {
+  let delayMs;
+  let lookupCount = 0;
+  await runInVirtualTime(async () => {
+    const isStalled = (name) =>
+      performance.now() >= 1000 && performance.now() < (name.includes("healthy") ? 42_000 : 100_000);
+    const fetch = async (url, { method, body }) => {
+      if (url.includes("/v1/stream/")) {
+        if (!isStalled(url)) return buildSuccess();
+        if (method === "HEAD") lookupCount++;
+        return createGate();
+      }
+      if (!url.endsWith("/v1/batch")) return buildRefusal(404, "not_found");
+      const lines = (new TextDecoder().decode(body).match(/\{"stream":"\w+"/g) ?? []).map((name, index) =>
+        isStalled(name) ? "" : `{"index":${index},"status":200,"stream-next-offset":"${formatOffset(1)}"}\n`,
+      );
+      const start = (controller) => {
+        if (lines.some(Boolean)) controller.enqueue(new TextEncoder().encode(lines.join("")));
+        if (lines.every(Boolean)) controller.close();
+      };
+      return new Response(new ReadableStream({ start }));
+    };
+    const client = new Client({ endpoints, fetch, retryTimeoutMs: 200_000 });
+    const appendValue = async (name, startMs) => {
+      const producer = client.getStream(name).createProducer();
+      await new Promise((resolve) => setTimeout(resolve, startMs));
+      await producer.append(new Uint8Array(1100));
+    };
+    for (let index = 0; index < 2000; index++) appendValue(`${index}`, 1000).catch(() => {});
+    await appendValue("healthy", 40_000);
+    delayMs = performance.now() - 42_000;
+  });
+  assert.ok(delayMs < 20_000, `the healthy stream's append has taken ${delayMs} ms after the outage`);
+  // Lookups cannot share a request, so those of stalled groups would hold all connections.
+  assert.equal(lookupCount, 0);
+});
 
 for (const [attemptMs, expectedCount] of [
   [0, 2],

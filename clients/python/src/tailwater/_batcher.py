@@ -14,7 +14,7 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from ._barriers import PendingBarrier, register_barrier, start_barrier
-from ._cluster import POOL_SIZE, Cluster, logger
+from ._cluster import POOL_SIZE, Cluster
 from ._connection import Connection
 from ._errors import (
     FINAL_REFUSAL_CODES,
@@ -56,6 +56,9 @@ MIN_UPLOAD_BYTES = 64 * 1024
 FAST_UPLOAD_BYTES_PER_SECOND = 4 * MIN_UPLOAD_BYTES_PER_SECOND
 MAX_UPLOAD_TIMEOUT_SECONDS = 8 * FIRST_ATTEMPT_TIMEOUT_SECONDS
 ITEM_FORMAT = b'%b,"producer-seq":%d,"length":%d}\n%b'
+# Marks an `Append` that is a keep-alive, which has no sequence number.
+KEEP_ALIVE_SEQUENCE = -1
+KEEP_ALIVE_ITEM_FORMAT = b'%b,"length":0}\n'
 MAX_ITEM_OVERHEAD_BYTES = len(ITEM_FORMAT % (b"", 2**53, 2**23, b""))
 
 
@@ -362,32 +365,27 @@ class Batcher:
         if needs_capacity and append.retry_state and not self._cluster.is_closed:
             # An append that has failed in a queue is unsent, and must now keep its size.
             append.is_sent = True
-            self._cluster.start_task(self._wait_for_group(append, append.retry_state))
+            self._wait_for_group(append, append.retry_state)
         else:
             self._enqueue_append(append)
 
-    async def _wait_for_group(self, append: Append, state: RetryState) -> None:
-        """Lets `append` enter its window when its group answers a lookup, so that it stalls no others."""
-        connection, start_time = append.head.connection, time.monotonic()
-        target = f"{build_stream_path(connection.name)}?incarnation=true"
-        try:
-            await connection.send_request(
-                Request("HEAD", target, {}, request_class="retry"), lambda *_: None, state
-            )
-        except asyncio.CancelledError as error:
-            self._retry_append(append, error, None)
-            return
-        except RetryTimeoutError as error:
-            self._fail_append(append, error)
-            return
-        except Exception as error:
+    def _wait_for_group(self, append: Append, state: RetryState) -> None:
+        """Lets `append` enter its window when its group answers a keep-alive, so that it stalls no others."""
+
+        def handle_outcome() -> None:
             # The append reports its own refusals.
-            logger.debug("the lookup of stream %r has failed: %r", connection.name, error)
-        state.start_time += time.monotonic() - start_time
-        if self._cluster.is_closed:
-            self._enqueue_append(append)
-        else:
-            self._get_retry_window(append).add_waiter(append, len(append.body), state)
+            if isinstance(probe.error, RetryTimeoutError):
+                self._fail_append(append, probe.error)
+            elif self._cluster.is_closed:
+                self._enqueue_append(append)
+            else:
+                self._get_retry_window(append).add_waiter(append, len(append.body), state)
+
+        head = append.head
+        headers = {"stream-incarnation": head.headers["stream-incarnation"], "stream-keep-alive": "true"}
+        probe = Append(AppendHead(head.connection, headers), KEEP_ALIVE_SEQUENCE, b"", handle_outcome)
+        probe.retry_state = state
+        self.send_append(probe)
 
     def _fail_append(self, append: Append, error: Exception) -> None:
         append.error = error
@@ -398,13 +396,17 @@ class Batcher:
 
 
 def build_single_request(append: Append) -> Request:
-    headers = {**append.head.headers, "producer-seq": str(append.sequence)}
+    headers = dict(append.head.headers)
+    if append.sequence != KEEP_ALIVE_SEQUENCE:
+        headers["producer-seq"] = str(append.sequence)
     return Request("POST", build_stream_path(append.head.connection.name), headers, bytes(append.body))
 
 
 def build_batch_request(appends: list[Append]) -> Request:
     items = [
         ITEM_FORMAT % (append.head.line_prefix, append.sequence, len(append.body), append.body)
+        if append.sequence != KEEP_ALIVE_SEQUENCE
+        else KEEP_ALIVE_ITEM_FORMAT % append.head.line_prefix
         for append in appends
     ]
     return Request("POST", "/v1/batch", {"content-type": "application/octet-stream"}, b"".join(items))

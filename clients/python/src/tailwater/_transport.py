@@ -22,14 +22,13 @@ from yarl import URL
 # The unsent bytes of a smaller body are not worth the CPU time of an `UploadPayload`.
 MIN_UPLOAD_PAYLOAD_BYTES = 4096
 
-RequestClass = Literal["renewal", "producer", "write", "read", "retry"]
+RequestClass = Literal["renewal", "producer", "write", "read"]
 """Requests other than appends wait only behind those of their own class.
 
 - `renewal`: keep-alives. A delay lets the writer timeout close the stream.
 - `producer`: a producer's other requests, and closures. Their lookups can wait for the object store.
 - `write`: other writes, with their lookups.
 - `read`: pages, metadata and listings, which can wait for the object store.
-- `retry`: the lookups of appends that have timed out, whose groups may have no quorum.
 """
 
 
