@@ -1,6 +1,6 @@
 # A Python producer missed a cancellation between its calls
 
-**Status: fixed** for `asyncio.wait_for`. A timeout or scope that ends between two calls is a [limit](#a-timeout-between-two-calls) of any client.
+**Status: fixed** for `asyncio.wait_for`. A timeout or scope that ends between two calls is a [limit](#a-timeout-between-two-calls) of any client. A [`TaskGroup`](task-group-hides-cancellation.md) has the same effect.
 
 **Found by** a test of a lead from an independent tester (a model).
 

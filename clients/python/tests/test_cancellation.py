@@ -607,3 +607,25 @@ async def test_running_producer_adopts_barrier_after_wait_for_and_unrelated_time
     transport.release.set()
     await producer.flush()
     assert await read_text(handles[1]) == "submitted"
+
+
+@pytest.mark.xfail(reason="see journal/bugs/task-group-hides-cancellation.md", strict=True)
+async def test_read_excludes_value_of_cancelled_task_group_body(
+    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport
+) -> None:
+    producer = handles[0].create_producer()
+
+    async def fail_after_arrival() -> None:
+        await transport.arrival.wait()
+        raise ValueError
+
+    with suppress(ExceptionGroup):
+        async with asyncio.TaskGroup() as tasks:
+            await producer.submit("submitted")
+            tasks.create_task(fail_after_arrival())
+            await asyncio.Event().wait()
+    text = await read_text(handles[1])
+    transport.release.set()
+    with suppress(TailwaterError):
+        await producer.flush()
+    assert await read_text(handles[1]) == text
