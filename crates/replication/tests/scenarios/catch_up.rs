@@ -256,3 +256,10 @@ fn refuse_no_write_for_follower_that_would_need_a_longer_refusal() {
 fn catch_up_although_each_transfer_exceeds_the_longest_refusal() {
     assert!(BusyGroup::new().catch_up(Duration::from_secs(15)), "node 3 still fetches snapshots");
 }
+
+/// Expected to fail. See `journal/bugs/slower-learner-is-never-promoted.md`.
+#[test]
+#[should_panic(expected = "the learner is not promoted")]
+fn promote_learner_that_lags_by_over_a_second() {
+    assert!(is_learner_promoted(Duration::from_secs(2)), "the learner is not promoted");
+}

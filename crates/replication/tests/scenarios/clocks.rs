@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tailwater_types::{Heartbeat, Message, NodeId};
+use tailwater_types::{Expiry, Heartbeat, Message, NodeId, Operation, Reply};
 
-use crate::cluster::{GROUP, TestCluster, build_append};
+use crate::cluster::{GROUP, TestCluster, build_append, build_read, build_write};
 
 /// Bug 5: a learner without a log sends no heartbeats.
 #[test]
@@ -52,4 +52,19 @@ fn include_pause_in_reply_to_clock_request() {
     cluster[1].is_paused = false;
     cluster.send_message(3, 1, Message::Heartbeat(request.into()));
     assert_eq!(cluster[1].last_heartbeat.unwrap().wall_time, cluster.get_wall_time());
+}
+
+/// Expected to fail. See `journal/bugs/fast-majority-expires-streams.md`.
+#[test]
+#[should_panic(expected = "the stream has expired; fast_nodes: [1, 2]")]
+fn keep_stream_until_its_expiry_time_beside_fast_majority_of_clocks() {
+    for fast_nodes in [&[1][..], &[1, 2]] {
+        let mut cluster = TestCluster::create();
+        cluster.call_node(1, build_write(Operation::Delete));
+        cluster.create_stream(Expiry::At(cluster.get_wall_time() + 300_000), None);
+        fast_nodes.iter().for_each(|&id| cluster[id].clock_offset_ms = 600_000);
+        cluster.advance_time(Duration::from_secs(5));
+        let reply = cluster.call_node(1, build_read("stream", false));
+        assert!(matches!(reply, Reply::Read(Ok(_))), "the stream has expired; fast_nodes: {fast_nodes:?}");
+    }
 }

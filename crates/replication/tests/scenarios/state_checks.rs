@@ -280,3 +280,16 @@ fn answer_again_as_the_survivor_of_a_forced_recovery() {
     cluster.wait_for_leader(&[3]);
     cluster.read_stream(3, false);
 }
+
+/// Expected to fail. See `journal/state-checksums.md`.
+#[test]
+#[should_panic(expected = "the diverged leader answers wrongly")]
+fn answer_no_read_from_diverged_state_before_the_comparison() {
+    let mut cluster = create_cluster(&[1], 1);
+    create_faulty_stream(&mut cluster);
+    let reply = cluster.call_node(1, build_read(FAULTY_NAME, false));
+    assert!(
+        !matches!(&reply, Reply::Read(Ok(page)) if page.info.close_reason.is_some()),
+        "the diverged leader answers wrongly"
+    );
+}

@@ -1421,3 +1421,27 @@ fn start_first_service_clock_at_the_stop_of_a_quorum() {
         assert!(lag_ms.abs_diff(QUORUM_DOWNTIME_MS) < 3_000, "lag_ms is {lag_ms} with {downtimes_ms:?}");
     }
 }
+
+/// Expected to fail. See `journal/bugs/undetectable-stream-use.md`.
+#[test]
+#[should_panic(expected = "the timer has fired")]
+fn await_node_whose_clients_are_cut_off_for_a_minute() {
+    let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
+    cluster.advance_time(TIMEOUT - Duration::from_secs(1));
+    cluster.isolate_node(2);
+    cluster.advance_time(Duration::from_secs(60));
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "the timer has fired");
+}
+
+/// Expected to fail. See `journal/delay-watermarks.md`.
+#[test]
+#[should_panic(expected = "the timer is over 6 s late")]
+fn fire_timer_in_time_after_the_crash_of_another_node() {
+    let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
+    cluster.advance_time(TIMEOUT - Duration::from_secs(1));
+    cluster.isolate_node(3);
+    let now = cluster.now;
+    cluster[1].shard.handle_link_reset(tailwater_types::NodeId(3), now);
+    cluster.advance_time(Duration::from_secs(7));
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout), "the timer is over 6 s late");
+}

@@ -214,3 +214,15 @@ fn find_release_of_fork_in_saved_and_unsaved_pages_of_the_queue() {
         assert_eq!(query.execute(&replica.saved.rows, |_| true).unwrap(), Answer::Releases(expected_entries));
     }
 }
+
+/// Expected to fail. See `journal/bugs/repeated-fork-refused-after-patch.md`.
+#[test]
+#[should_panic(expected = "Rejected(ForkInProgress)")]
+fn match_inherited_expiry_of_fork_from_before_cluster_version_7() {
+    let build_request = |seconds| BeginFork { expiry: Expiry::IdleSeconds(seconds), ..build_begin(0..0) };
+    let mut replica = Replica::new(0);
+    // Below version 7, the router states the source's expiry in this step.
+    let progress = execute_step(&mut replica, ForkStep::Begin(build_request(3600)));
+    assert!(matches!(progress, Outcome::Fork(ForkOutcome::Copying { .. })));
+    assert_eq!(execute_step(&mut replica, ForkStep::BeginWithSourceExpiry(build_request(7200))), progress);
+}

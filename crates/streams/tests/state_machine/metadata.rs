@@ -386,3 +386,28 @@ fn reserve_epoch_for_first_claim() {
         assert!(matches!(execute(append(1)), Outcome::Appended(_)));
     }
 }
+
+/// Expected to fail. See `journal/bugs/forgotten-patch-applies-twice.md`.
+#[test]
+#[should_panic(expected = "a client would send the applied update again")]
+fn recognize_repeated_update_after_sixteen_others() {
+    let mut replica = create_replica();
+    replica.execute_command(build_create("a", Expiry::Retention));
+    let mut send_update = |version: u64, id| {
+        let attributes = Some(format!("{{\"id\":{id}}}").into());
+        let update = MetadataUpdate {
+            expected_version: MetadataVersion(version),
+            attributes,
+            expiry: Expiry::Retention,
+        };
+        execute_operation(&mut replica, "a", Operation::UpdateMetadataOnce(update, build_request_id(id)))
+    };
+    for version in 0..17 {
+        assert_eq!(send_update(version, version + 1), Outcome::MetadataUpdated(MetadataVersion(version + 1)));
+    }
+    assert_eq!(
+        send_update(0, 1),
+        Outcome::MetadataUpdated(MetadataVersion(1)),
+        "a client would send the applied update again"
+    );
+}
