@@ -23,9 +23,11 @@ const LOW_RATE_TICK_COUNT: u32 = 10;
 const LOW_RATE_SHARE_DIVISOR: usize = 4;
 /// With fewer writes in a tick, a delay has another cause, and less credit would not shorten it.
 const MIN_CONGESTING_WRITE_COUNT: usize = 256;
-/// Added to that count for each millisecond of a long cycle, which collects writes on purpose and lengthens their round
-/// trip. A credit near the count alone would be too small for a node's ordinary load.
-const WRITES_PER_CYCLE_MILLISECOND: usize = 40;
+/// Added to that count for each subscribing read of the tick. Those need no credit, so after a leadership move they would
+/// take all the time that less credit frees. See `journal/bugs/resubscriptions-take-write-credit.md`.
+const WRITES_PER_SUBSCRIPTION: usize = 2;
+/// Limits that addition for each millisecond of a long cycle. With a short round trip, the count alone is enough credit.
+const MAX_WRITES_PER_CYCLE_MILLISECOND: usize = 40;
 /// A write waits this long for an exhausted budget before it is refused.
 const MAX_BUDGET_WAIT: Duration = Duration::from_secs(2);
 const MAX_WAITING_BYTES: usize = 2 * MAX_APPEND_BYTES;
@@ -56,6 +58,7 @@ impl WaitingWrite {
 struct TickLoad {
     write_count: usize,
     low_rate_write_count: usize,
+    subscription_count: usize,
     turn_count: u32,
     total_queue_delay: Duration,
     max_queue_delay: Duration,
@@ -109,6 +112,10 @@ impl Admission {
         self.load.low_rate_write_count += usize::from(is_low_rate);
     }
 
+    pub(crate) fn count_read(&mut self, subscribes: bool) {
+        self.load.subscription_count += usize::from(subscribes);
+    }
+
     pub(crate) fn handle_tick(&mut self, cycle_length: Duration) {
         let load = std::mem::take(&mut self.load);
         self.turn_totals.0 += u64::from(load.turn_count);
@@ -120,8 +127,9 @@ impl Admission {
         } else {
             self.low_rate_tick_count.saturating_sub(1)
         };
-        let collected_count = WRITES_PER_CYCLE_MILLISECOND * cycle_length.as_millis() as usize;
-        let is_loaded = load.write_count >= MIN_CONGESTING_WRITE_COUNT + collected_count;
+        let exempt_count = (WRITES_PER_SUBSCRIPTION * load.subscription_count)
+            .min(MAX_WRITES_PER_CYCLE_MILLISECOND * cycle_length.as_millis() as usize);
+        let is_loaded = load.write_count >= MIN_CONGESTING_WRITE_COUNT + exempt_count;
         let credit = if !self.waiting_writes.is_empty()
             || (is_loaded && load.max_queue_delay > TARGET_QUEUE_DELAY + cycle_length)
         {
@@ -247,7 +255,7 @@ mod tests {
         {
             let mut admission = Admission::default();
             for _ in 0..50 {
-                admission.load = TickLoad { write_count: 1200, ..TickLoad::default() };
+                admission.load = TickLoad { write_count: 400, ..TickLoad::default() };
                 admission.load.record_turn(Duration::from_millis(delay_ms));
                 admission.handle_tick(Duration::from_millis(20));
             }
@@ -264,7 +272,7 @@ mod tests {
             queued_count += TICK_WRITE_COUNT;
             let write_count = queued_count.min(usize::from(admission.credit).saturating_sub(previous_count));
             (queued_count, previous_count) = (queued_count - write_count, write_count);
-            admission.load = TickLoad { write_count, ..TickLoad::default() };
+            admission.load = TickLoad { write_count, subscription_count: 1000, ..TickLoad::default() };
             admission.load.record_turn(Duration::from_millis(60));
             admission.handle_tick(Duration::from_millis(20));
         }
