@@ -48,8 +48,10 @@ struct ProbedNode {
     /// The run of the last answer.
     run_id: Option<RunId>,
     first_probe_at: Duration,
-    /// The arrival of the first answer of the last new run.
+    /// The arrival of a new run's first answer. A crash loop, in which no answer counts, does not renew it.
     restarted_at: Option<Duration>,
+    /// The arrival of the last answer, whether or not that has counted.
+    last_answer_at: Duration,
     /// An answer to an earlier probe may follow lost reports or requests.
     min_probe_time: Duration,
     next_probe_at: Duration,
@@ -65,6 +67,7 @@ impl ProbedNode {
             run_id: None,
             first_probe_at: now,
             restarted_at: None,
+            last_answer_at: now,
             min_probe_time: Duration::ZERO,
             next_probe_at: Duration::ZERO,
             workers: [progress].into_iter().collect(),
@@ -277,12 +280,17 @@ impl Context {
     pub(crate) fn receive_delay_probe_answer(&mut self, sender: NodeId, answer: DelayProbeAnswer) {
         answer.run_id.inspect(|&run_id| self.delay_watermarks.record_run(sender, run_id));
         let Some(state) = self.delay_watermarks.nodes.get_mut(&sender) else { return };
+        let previous_answer_at = std::mem::replace(&mut state.last_answer_at, self.now);
         // An answer proves nothing about the requests that an earlier run held.
         let is_first_answer_late = self.now > state.first_probe_at + FIRST_ANSWER_TIMEOUT;
         if let Some(run_id) = answer.run_id
             && state.run_id.replace(run_id).map_or(is_first_answer_late, |previous_id| previous_id != run_id)
         {
-            state.restarted_at = Some(self.now);
+            let is_crash_loop = state.restarted_at.is_some_and(|time| state.get_answered_time() < time)
+                && self.now < previous_answer_at + PROBING_TIMEOUT;
+            if !is_crash_loop {
+                state.restarted_at = Some(self.now);
+            }
             state.min_probe_time = self.now + RESTART_GRACE_PERIOD;
         }
         let probe_time = Duration::from_millis(answer.probe.time_ms);
