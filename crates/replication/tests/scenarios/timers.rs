@@ -714,6 +714,39 @@ fn await_node_that_is_cut_off_just_after_a_late_restart() {
     }
 }
 
+#[test]
+fn fire_timer_on_time_beside_a_long_crash_loop() {
+    let mut cluster = start_timer_with_probes(Timer::WriterTimeout);
+    let restart_node = |cluster: &mut TestCluster| {
+        cluster.restart_node(3);
+        cluster.activate_newest_version();
+        cluster.advance_time(Duration::from_secs(3));
+    };
+    cluster.advance_time(Duration::from_secs(1));
+    (0..10).for_each(|_| restart_node(&mut cluster));
+    cluster.call_node(1, build_write(Operation::Delete));
+    cluster.create_stream(Expiry::Retention, Some(4));
+    (0..2).for_each(|_| restart_node(&mut cluster));
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout));
+}
+
+/// Expected to fail. See journal/bugs/new-run-ignores-paused-drained-node.md.
+#[test]
+#[should_panic(expected = "the timer has fired")]
+fn await_drained_node_that_was_cut_off_before_the_start_of_the_leader() {
+    let mut cluster = TestCluster::create();
+    cluster.call_node(1, build_write(Operation::Delete));
+    cluster.create_stream(Expiry::Retention, Some(5));
+    cluster.isolate_node(3);
+    for id in [1, 2] {
+        cluster.restart_node(id);
+        cluster[id].shard.set_inactive_members([tailwater_types::NodeId(3)].into_iter());
+    }
+    cluster.activate_newest_version();
+    cluster.advance_time(Duration::from_secs(20));
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "the timer has fired");
+}
+
 /// Node 3 has no replica and is in no zone, so it is no member.
 #[test]
 fn await_paused_node_that_forwards_requests_after_its_removal() {
