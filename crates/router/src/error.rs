@@ -15,8 +15,10 @@ pub enum UnavailableCause {
     /// A memory or queue limit is reached, on this node or on the leader.
     #[error("a memory or queue limit is reached")]
     Overloaded,
-    /// The bytes or the receipt are in storage that cannot be read now.
-    #[error("the object store is unreachable")]
+    /// The bytes or the receipt are in storage that cannot be read now, or the group waits for a restore, a repair or a permit.
+    #[error(
+        "the object store is unreachable, or the stream's group is being restored or repaired; see `tailwater cluster status`"
+    )]
     StorageUnavailable,
     /// The read would wait too long for its turn at the object store.
     #[error("too many reads wait for the object store")]
