@@ -8,7 +8,7 @@ use std::time::Duration;
 use tailwater_budget::Reservation;
 use tailwater_streams::{Command, GroupTime, ReadPlan, RowMiss, StoredRead};
 use tailwater_types::{
-    Bytes, GroupId, LogIndex, ReadPage, ReadRequest, ReadStart, Reply, RequestContext, StreamId,
+    Bytes, GroupId, LogIndex, ReadPage, ReadRequest, ReadStart, Reply, RequestContext, StreamError, StreamId,
     StreamOffset, TailEvent, Unavailability,
 };
 
@@ -213,6 +213,12 @@ impl Group {
                 }
                 None => context.send_reply(read.requester, self.build_not_leader_reply()),
             },
+            Ok(ReadPlan::Ready(Err(StreamError::NotFound)))
+                if (context.machines.get_header(self.id))
+                    .may_lack_partition(&read.request.name, context.proposals.accepted_versions.oldest) =>
+            {
+                context.send_reply(read.requester, Reply::Refused(Unavailability::StorageUnavailable));
+            }
             Ok(ReadPlan::Ready(result)) => {
                 if let Ok(page) = &result {
                     self.subscribe_reader(&read, page.info.stream_id, context);

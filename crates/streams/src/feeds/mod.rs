@@ -9,8 +9,8 @@ mod registry;
 
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
-    ClusterVersion, FEED_REGISTRY_NAME, FeedSerial, FeedSet, FeedTask, ForkStep, Operation, StreamName,
-    UnixMillis,
+    ClusterVersion, FEED_REGISTRY_NAME, FeedSerial, FeedSet, FeedTask, ForkStep, MAX_FEED_PARTITION_COUNT,
+    Operation, StreamName, UnixMillis,
 };
 
 use self::outbox::Outbox;
@@ -121,6 +121,16 @@ impl GroupHeader {
             && stream.check_visibility().is_ok()
             && name.as_str() != FEED_REGISTRY_NAME
             && (self.is_feed_row(name, Some(stream)) || may_lack_feed())
+    }
+
+    /// Returns whether the absent `name` may be a partition that a forced recovery or a restore has lost, and which is about to be opened.
+    ///
+    /// A group that a recovery has emptied serves reads before it has activated `cluster_version`.
+    pub fn may_lack_partition(&self, name: &StreamName, cluster_version: ClusterVersion) -> bool {
+        let parse_index = || name.as_str().rsplit_once('/')?.1.parse::<u16>().ok();
+        self.needs_feed_synchronization()
+            && cluster_version.max(self.cluster_version) >= ClusterVersion::FEEDS
+            && parse_index().is_some_and(|index| index < MAX_FEED_PARTITION_COUNT)
     }
 
     /// Passes each task that is due at the wall-clock `time` to `visit`.

@@ -279,7 +279,30 @@ impl RouterHandle {
             }
         }
         let set = self.read_registry().await?;
+        self.open_partitions(group, &set).await?;
         self.execute_group_step(group, GroupStep::Install { set, epoch: Some(epoch) }).await
+    }
+
+    /// Opens the partitions of `set` that belong to `group`, which would report a lost one as absent once it is synchronized.
+    async fn open_partitions(&self, group: GroupId, set: &FeedSet) -> Result<()> {
+        let mut partitions = Vec::new();
+        for feed in &set.feeds {
+            let names = (0..feed.config.partition_count).map(|index| feed.config.build_partition_name(index));
+            partitions.extend(
+                names.filter(|name| self.find_group(name) == Some(group)).map(|name| (feed.serial, name)),
+            );
+        }
+        if !partitions.is_empty() {
+            self.execute_group_step(group, GroupStep::Install { set: set.clone(), epoch: None }).await?;
+        }
+        for (serial, name) in partitions {
+            match self.maintain_partition(serial, &name).await {
+                // A rejection means that the feed is deleted, or that a client's stream has the name.
+                Ok(()) | Err(ProcedureError::Rejected(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// Returns the newest of `own_set` and the sets of all other groups, which have the changes that `own_group` has lost.
