@@ -421,3 +421,29 @@ fn acknowledge_no_deletion_of_a_fork_whose_source_does_not_answer() {
         reply.assert_problem(504, "outcome_unknown").await;
     });
 }
+
+/// Expected to fail. See `journal/bugs/source-outlives-last-fork.md`.
+#[test]
+#[should_panic(expected = "the deletion has no definite answer")]
+fn confirm_deletion_of_a_fork_whose_source_does_not_answer() {
+    run_test(async |server| {
+        let client = server.create_memory_client();
+        client.create_stream("root", &[TEXT], "x").await;
+        assert_eq!(send_fork(&client, "fork", "root").await.get_status(), 201);
+        server.set_reply_delay(|request| match request {
+            Request::Write(command) if command.name.as_str() == "root" => Duration::from_secs(60),
+            _ => Duration::ZERO,
+        });
+        pause();
+        let status = client.send("DELETE", "fork", &[], "").await.get_status();
+        assert_eq!(client.send_get("fork").await.get_status(), 404);
+        assert_eq!(status, 204, "the deletion has no definite answer");
+    });
+}
+
+/// Expected to fail. See `journal/bugs/burst-of-large-appends-exceeds-limits.md`.
+#[test]
+#[should_panic(expected = "s with hold_seconds=0")]
+fn answer_slow_upload_within_30_s_of_its_first_byte() {
+    check_refusal_of_slow_upload(0, 0..30);
+}

@@ -352,3 +352,27 @@ fn delay_restore_until_its_object_fits_on_disk_that_holds_the_bucket() {
         check_streams(&process, 1).await;
     });
 }
+
+/// Expected to fail. See `journal/bugs/full-disk-stops-archive.md`.
+#[test]
+#[should_panic(expected = "idle streams stay on the full disks")]
+fn archive_idle_streams_while_only_followers_are_full() {
+    run_test(async |mut launcher| {
+        launcher.lifecycle.archive_delay = Duration::from_secs(20);
+        let machines: [Machine; 3] = Default::default();
+        let processes = launcher.start_nodes(&machines);
+        processes[0].node.initialize_cluster(1, None).await.unwrap();
+        create_streams(&processes[0], 0..10).await;
+        sleep(Duration::from_secs(2)).await;
+        let leader_index = crate::ownership::undetected::find_leader_index(&processes).await;
+        let leader = &processes[leader_index];
+        let reserved_bytes = leader.node.get_config().get_budgets().reserved_disk_bytes;
+        for offset in [1, 2] {
+            let disk = &machines[(leader_index + offset) % 3].disk;
+            disk.set_capacity(disk.get_used_bytes() + reserved_bytes / 2);
+        }
+        sleep(Duration::from_secs(60)).await;
+        assert!(is_write_refused(leader, 0, build_append("x")).await);
+        assert_eq!(count_archived_streams(leader), 10, "idle streams stay on the full disks");
+    });
+}

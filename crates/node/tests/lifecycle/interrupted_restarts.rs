@@ -307,3 +307,22 @@ fn trust_disk_after_reboot_during_its_own_claim_on_a_full_disk() {
         }
     });
 }
+
+/// Expected to fail. See `journal/bugs/store-outage-loses-clean-stop.md`.
+#[test]
+#[should_panic(expected = "the groups are unavailable")]
+fn serve_beside_voter_that_dies_after_stop_during_store_outage() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, store) = stop_node_2_without_store(&mut launcher, false).await;
+        processes.truncate(1);
+        machines[1].marker.clear_position();
+        store.state.lock().is_down = false;
+        let _process = launcher.start_node(2, &machines[1]).unwrap();
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(
+            processes[0].node.get_cluster_status().await.groups_available,
+            8,
+            "the groups are unavailable"
+        );
+    });
+}

@@ -615,3 +615,47 @@ fn delete_orphans_after_ambiguous_first_heartbeat_of_new_coordinator() {
         assert_eq!(copy_objects(&launcher, 0).await.len(), 0, "deletions are suspended");
     });
 }
+
+/// Expected to fail. See `journal/serving-permit.md`.
+#[test]
+#[should_panic(expected = "groups without the dead node are unavailable")]
+fn serve_other_groups_after_power_loss_beside_dead_voter_of_metadata_group() {
+    run_test(async |mut launcher| {
+        let machines: [Machine; 6] = Default::default();
+        let mut start_node = |id: u32| launcher.start_node(id, &machines[id as usize - 1]).unwrap();
+        let processes: Vec<_> = (1..=6).map(&mut start_node).collect();
+        processes[0].node.initialize_cluster(24, None).await.unwrap();
+        sleep(Duration::from_secs(40)).await;
+        let map = processes[0].node.get_cluster_map().unwrap();
+        let dead_node = map.get_group(map.get_metadata_group()).voters[0];
+        drop(processes);
+        (1..).zip(&machines).for_each(|(seed, machine)| machine.reboot(seed));
+        let processes: Vec<_> = (1..=6).filter(|&id| id != dead_node.0).map(start_node).collect();
+        sleep(Duration::from_secs(30)).await;
+        let available_count = processes[0].node.get_cluster_status().await.groups_available;
+        assert!(processes[0].node.resume_serving().await);
+        sleep(Duration::from_secs(10)).await;
+        let expected_count = processes[0].node.get_cluster_status().await.groups_available;
+        assert_eq!(available_count, expected_count, "groups without the dead node are unavailable");
+    });
+}
+
+/// Expected to fail. See `journal/bugs/stalled-listing-extends-challenge.md`.
+#[test]
+#[should_panic(expected = "groups are unavailable 15 s after the stall")]
+fn serve_soon_after_store_stall_that_follows_the_challenge() {
+    run_test(async |mut launcher| {
+        let (machines, _) = create_tiered_cluster(&mut launcher).await;
+        let store = connect_faulty_store(&mut launcher);
+        store.state.lock().list_latency = Duration::from_millis(200);
+        let processes = launcher.start_nodes(&snapshot_machines(&machines));
+        let is_challenge = |(path, _): &(Path, usize)| path.as_ref().contains("challenge-");
+        wait_until(async || store.state.lock().puts.iter().any(is_challenge)).await;
+        store.state.lock().is_paused = true;
+        sleep(Duration::from_secs(15)).await;
+        *store.state.lock() = StoreState::default();
+        sleep(Duration::from_secs(15)).await;
+        let status = processes[0].node.get_cluster_status().await;
+        assert_eq!(status.groups_available, 8, "groups are unavailable 15 s after the stall");
+    });
+}

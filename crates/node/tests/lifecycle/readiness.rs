@@ -308,3 +308,36 @@ fn become_ready_on_empty_disk_without_coordinator_once_most_nodes_confirm_the_ma
         assert_eq!(process.node.get_cluster_status().await.coordinator, None);
     });
 }
+
+/// Requires that the nodes which `select_side` returns for the metadata group's voters become unready without the other nodes.
+fn check_small_side_is_unready(select_side: fn(&[NodeId]) -> Vec<NodeId>) {
+    run_test(async |mut launcher| {
+        let mut processes: Vec<_> =
+            (1..=7).map(|id| launcher.start_node(id, &Machine::default()).unwrap()).collect();
+        processes[0].node.initialize_cluster(21, None).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        let map = processes[0].node.get_cluster_map().unwrap();
+        let small_side = select_side(&map.get_group(map.get_metadata_group()).voters);
+        processes.retain(|process| small_side.contains(&process.node.get_config().node_id));
+        sleep(Duration::from_secs(30)).await;
+        for process in &processes {
+            assert!(!process.is_ready().await, "a node on the small side stays ready");
+        }
+    });
+}
+
+/// Expected to fail. See `journal/bugs/partitioned-nodes-stay-ready.md`.
+#[test]
+#[should_panic(expected = "a node on the small side stays ready")]
+fn become_unready_on_small_side_that_has_the_coordinator() {
+    check_small_side_is_unready(|metadata_voters| metadata_voters[..2].to_vec());
+}
+
+/// Expected to fail. See `journal/bugs/partitioned-nodes-stay-ready.md`.
+#[test]
+#[should_panic(expected = "a node on the small side stays ready")]
+fn become_unready_on_small_side_with_over_a_third_of_the_nodes() {
+    check_small_side_is_unready(|metadata_voters| {
+        (1..=7).map(NodeId).filter(|node| !metadata_voters.contains(node)).take(3).collect()
+    });
+}

@@ -145,3 +145,25 @@ fn enter_no_epoch_without_its_recovery_id() {
         }
     });
 }
+
+/// Expected to fail. See `journal/bugs/drill-directory-erases-majority.md`.
+#[test]
+#[should_panic(expected = "an original node has entered the drill's epoch")]
+fn refuse_directory_of_drill_at_cluster_version_8() {
+    run_test(async |mut launcher| {
+        launcher.tuning.supported_versions.newest = tailwater_types::ClusterVersion::RELEASE_0_4_FINAL;
+        let (machines, copies) = run_drill(&mut launcher).await;
+        let mut processes = launcher.start_nodes(&machines);
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(45)).await;
+        processes.remove(1);
+        let _copy = launcher.start_node(2, &copies[1]).unwrap();
+        sleep(Duration::from_secs(25)).await;
+        for process in &processes {
+            let statuses = process.node.list_group_statuses().await;
+            let is_original = statuses.iter().all(|status| tailwater_raft::get_epoch(status.term) == 0);
+            assert!(is_original, "an original node has entered the drill's epoch");
+        }
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}

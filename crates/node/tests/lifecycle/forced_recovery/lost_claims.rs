@@ -8,6 +8,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_node::RecoveryError;
 use tailwater_testkit::FaultyStore;
 use tailwater_tiering::Ownership;
+use tailwater_types::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
 use super::{get_stream_info, try_recovery};
@@ -209,11 +210,16 @@ struct DrillCase {
     recovers_at_once: bool,
     /// The operator first tries a recovery without the leader's node, and so without a coordinator.
     is_leader_dead: bool,
+    /// The newest cluster version of the nodes, if it is not that of this release.
+    newest_version: Option<ClusterVersion>,
 }
 
 /// A follower restarts after a drill has published positions, the leader loses its disk, and a claim discards the drill.
 fn assert_append_is_kept_after_drill(case: DrillCase) {
     run_test(async |mut launcher| {
+        if let Some(version) = case.newest_version {
+            launcher.tuning.supported_versions.newest = version;
+        }
         let (mut machines, mut processes) = create_tiered_cluster(&mut launcher).await;
         let follower_index = (find_leader_index(&processes).await + 1) % 3;
         let (follower_id, store) = (follower_index as u32 + 1, launcher.object_store.clone());
@@ -333,4 +339,16 @@ fn keep_acknowledged_append_after_drill_that_has_replaced_heartbeat_of_stopped_o
             assert_eq!(tail_offset, end.offset, "an acknowledged append is cut; has_drill: {has_drill}");
         });
     }
+}
+
+/// Expected to fail. See `journal/bugs/discarded-drill-outdates-beside-old-position.md`.
+#[test]
+#[should_panic(expected = "an acknowledged append is cut")]
+fn keep_acknowledged_append_after_discarded_drill_at_cluster_version_8() {
+    assert_append_is_kept_after_drill(DrillCase {
+        has_old_position: true,
+        restarts_twice: true,
+        newest_version: Some(ClusterVersion::RELEASE_0_4_FINAL),
+        ..DrillCase::default()
+    });
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use object_store::ObjectStoreExt;
 use tailwater_node::RecoveryError;
 use tailwater_raft::get_epoch;
+use tailwater_storage::Disk;
 use tailwater_types::{LogIndex, NodeId};
 use tokio::time::{sleep, timeout};
 
@@ -258,5 +259,31 @@ fn finish_recovery_on_survivor_with_outdated_replica_of_moved_group() {
         drop(first);
         old_machine.reboot(1);
         check_streams(&launcher.start_node(1, &old_machine).unwrap(), STREAM_COUNT).await;
+    });
+}
+
+/// Expected to fail. See `journal/bugs/recovery-erases-intact-replicas.md`.
+#[test]
+#[should_panic(expected = "CorruptSurvivor")]
+fn combine_corrupt_survivor_with_lagging_intact_replica() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = create_untiered_cluster(&mut launcher).await;
+        processes.remove(1);
+        let shared_names = machines[0].disk.list_files("hot").unwrap();
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(SETTLE_DURATION).await;
+        drop(processes);
+        let machines = machines.map(|machine| machine.copy_files());
+        // Node 2 has an intact copy of these bytes.
+        for path in shared_names.iter().map(|name| format!("hot/{name}")) {
+            let content = machines[0].disk.read_file(&path).unwrap().unwrap();
+            if let Some(index) = content.windows(7).position(|window| window == b"stream-") {
+                machines[0].disk.flip_bit(&path, 8 * index as u64).unwrap();
+            }
+        }
+        let processes = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        sleep(Duration::from_secs(5)).await;
+        try_recovery(&processes[0]).await.unwrap();
+        check_streams(&processes[0], 2 * STREAM_COUNT).await;
     });
 }

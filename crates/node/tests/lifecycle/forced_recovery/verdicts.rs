@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailwater_types::NodeId;
+use tailwater_types::{ClusterVersion, NodeId, VersionRange};
 use tokio::time::{sleep, timeout};
 
 use super::{get_stream_info, recover_groups, try_recovery};
@@ -172,8 +172,9 @@ enum Drill {
 }
 
 /// Of the two voters with the last append, only the follower returns.
-fn assert_append_of_original_is_kept(drill: Drill) {
+fn assert_append_of_original_is_kept(drill: Drill, version: ClusterVersion) {
     run_test(async |mut launcher| {
+        launcher.tuning.supported_versions.newest = version;
         let (mut machines, mut processes) = create_tiered_cluster(&mut launcher).await;
         let leader_index = find_leader_index(&processes).await;
         let leader = processes.remove(leader_index);
@@ -209,14 +210,14 @@ fn assert_append_of_original_is_kept(drill: Drill) {
 #[test]
 fn keep_acknowledged_append_of_original_after_recovered_drill() {
     for has_append in [true, false] {
-        assert_append_of_original_is_kept(Drill::Copies { has_append });
+        assert_append_of_original_is_kept(Drill::Copies { has_append }, VersionRange::SUPPORTED.newest);
     }
 }
 
 #[test]
 fn keep_acknowledged_append_of_original_after_recovered_drill_on_snapshot() {
     for has_append in [true, false] {
-        assert_append_of_original_is_kept(Drill::Snapshot { has_append });
+        assert_append_of_original_is_kept(Drill::Snapshot { has_append }, VersionRange::SUPPORTED.newest);
     }
 }
 
@@ -325,5 +326,14 @@ fn keep_acknowledged_append_of_original_that_has_replaced_entry_of_drill() {
                 "an acknowledged append is cut; copies_follower: {copies_follower}"
             );
         });
+    }
+}
+
+/// Expected to fail. See `journal/bugs/recovery-after-drill-on-snapshot-cuts-appends.md`.
+#[test]
+#[should_panic(expected = "an acknowledged append is cut")]
+fn keep_acknowledged_append_after_recovered_drill_on_snapshot_at_cluster_version_7() {
+    for has_append in [true, false] {
+        assert_append_of_original_is_kept(Drill::Snapshot { has_append }, ClusterVersion::RELEASE_0_4);
     }
 }

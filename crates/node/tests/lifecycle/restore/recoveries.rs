@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tailwater_node::RecoveryError;
 use tailwater_tiering::RestoreOptions;
-use tailwater_types::{Bytes, Operation};
+use tailwater_types::{Bytes, Operation, ReadRequest, ReadStart};
 use tokio::time::sleep;
 
 use super::{
@@ -400,20 +400,48 @@ fn ignore_foreign_objects_beside_reference_lists_and_recovery_records() {
     });
 }
 
+/// Recovers a cluster with one replica from a copy of one of its three disks, and stops it.
+async fn empty_groups_in_recovery_from_copy(launcher: &mut Launcher) {
+    launcher.lifecycle.takeover_delay = Some(Duration::from_secs(1));
+    let machines = Default::default();
+    let processes = launcher.start_nodes(&machines);
+    processes[0].node.initialize_cluster(8, Some(1)).await.unwrap();
+    wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 8).await;
+    create_streams(&processes[0], 0..STREAM_COUNT).await;
+    sleep(2 * UPLOAD_DELAY).await;
+    drop(processes);
+    let survivor = start_and_recover(launcher, 1, &machines[0].copy_files()).await;
+    sleep(2 * UPLOAD_DELAY).await;
+    drop(survivor);
+}
+
+/// Expected to fail. See `journal/restore.md`.
+#[test]
+#[should_panic(expected = "a stream is absent")]
+fn restore_earlier_streams_of_emptied_group_from_unchanged_bucket() {
+    run_test(async |mut launcher| {
+        empty_groups_in_recovery_from_copy(&mut launcher).await;
+        let processes = restore_cluster(&mut launcher).await;
+        let router = processes[0].wait_for_router().await;
+        wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 8).await;
+        sleep(2 * UPLOAD_DELAY).await;
+        for name in (0..STREAM_COUNT).map(build_name) {
+            let request = ReadRequest {
+                name,
+                start: ReadStart::Tail,
+                max_bytes: 0,
+                renews_ttl: false,
+                subscribes: false,
+            };
+            assert!(router.submit_read(request).await.unwrap().is_ok(), "a stream is absent");
+        }
+    });
+}
+
 #[test]
 fn restore_earlier_streams_of_group_that_recovery_from_copy_has_emptied() {
     run_test(async |mut launcher| {
-        launcher.lifecycle.takeover_delay = Some(Duration::from_secs(1));
-        let machines = Default::default();
-        let processes = launcher.start_nodes(&machines);
-        processes[0].node.initialize_cluster(8, Some(1)).await.unwrap();
-        wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 8).await;
-        create_streams(&processes[0], 0..STREAM_COUNT).await;
-        sleep(2 * UPLOAD_DELAY).await;
-        drop(processes);
-        let survivor = start_and_recover(&mut launcher, 1, &machines[0].copy_files()).await;
-        sleep(2 * UPLOAD_DELAY).await;
-        drop(survivor);
+        empty_groups_in_recovery_from_copy(&mut launcher).await;
         delete_objects(&launcher, "/recoveries/").await;
         let processes = restore_cluster(&mut launcher).await;
         accept_reported_loss(&processes[0], "/recoveries/").await;
