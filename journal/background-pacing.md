@@ -78,6 +78,8 @@ The first two rows also had 3,279 and 867 violations, whose kind was not recorde
 The readers that the stall has refused return within half of its length, which multiplies the cold reads by 2.5. With the uploads, that takes the remaining CPU time. Small cold reads do not follow the spare rate, and making them
 do so is the next thing to try. The first two seconds after a stall are always slow, and were not examined.
 
+No test that is expected to fail shows these latencies, which need a benchmark on saturated cores.
+
 ## Yielding
 
 In eeb45f97, threads of low priority yield after each task. It is [reverted](replica-copies.md#closing-that-gap), because it starves them on a contended core. Three one-core nodes served 60,000 routed, batched appends/s with readers, and 625 cold reads/s of 30 KB. They were 78-92% busy before a stall of 40 s,

@@ -37,6 +37,9 @@ Transferring leadership after failed uploads alone would rotate every group duri
 two peers to write and read the catalog object, and declines leadership only after three rounds in which a peer succeeds
 and it fails. A LIST would be a cheaper probe, but passes with read-only credentials.
 
+Until then, the cold reads of its groups get 503 through every node. An independent tester (a model) saw that for up to 18 s. With the leader's packets to the store dropped, it lasted
+16.9 s in two of two runs, and the next leader returned the right bytes.
+
 ## Reads above the budget
 
 Release 0.1 answered a page above the cold-read budget with "the object store is unreachable". Waiting inside the reader would have held

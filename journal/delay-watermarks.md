@@ -48,6 +48,8 @@ An active member's notice counted too, until [timers fired behind its next run](
 
 So after a stop without a restart, timers are up to 25 s late, instead of 5 s. The alternative was to delete streams behind a stopped proxy.
 
+`fire_timer_in_time_after_the_crash_of_another_node` in `crates/replication/tests/scenarios/timers.rs` shows the lateness, and is expected to fail.
+
 ## Retention
 
 Only a proposed `Expire` applies retention, and it carries the period. The leader adds the age of the lowest watermark to that period, or the age of the stream's first report plus 25 s. A later pass nominates a spared stream again.

@@ -56,3 +56,5 @@ These loops still sleep and retry:
 | A delta snapshot that waits for half of its budget (`replica-store/snapshot/service.rs`) | It is no request. A waiter in the semaphore's queue would collect the permits that running deltas need to finish |
 
 Such requests are not served in order. A larger `node.memory_budget` makes them wait less often.
+
+No test that is expected to fail shows the missing order.

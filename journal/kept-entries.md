@@ -64,6 +64,8 @@ The first history is within the fault model, and the second is not. The second w
 claim. Now it is that case until the claimant's first publication, about a second later. The [model of the verdicts](replica-verdicts.md#model-check) finds that
 history and, within its bounds, no other. The plan names the number of groups that keep entries only by this presumption, so that an operator who knows of the move can stop.
 
+`cut_overwritten_append_if_claimant_has_published_no_position` in `crates/node/tests/lifecycle/forced_recovery/lost_claims.rs` shows the second history, and is expected to fail.
+
 ## Wrong guesses
 
 - The leader's record was first written only by its quorum check. An isolated leader steps down earlier, through the failure detector, so

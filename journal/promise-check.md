@@ -187,6 +187,8 @@ These used `tailwater bench`, which verifies every byte, and three nodes. Each r
 | A partition key's listing while other groups have no quorum | c6ba2d10 | 200, while a listing of all groups got 503 |
 | One node's apply closes streams or inverts a bit, in five runs of a scratch build | c6ba2d10 | All its replicas were rebuilt within 14 s, and no other stream was affected. Until then its leaders gave wrong answers. **In two runs the wrong bytes stayed**, in 10 and 4 of 10 streams. With uploads turned off none did, so an upload before the comparison is the likely cause, as [designed](state-checksums.md#what-it-detects) |
 
+No test that is expected to fail shows the 4 s without writes beside a paused, overloaded node.
+
 ### After the last fix
 
 The author of b9321307 ran the check once on that commit, with seed 31 and the secure setup. Its 87,378 operations and 19 faults broke no promise, but the run failed its

@@ -77,6 +77,8 @@ normalized acknowledgements after 24 s, and its slowest delivery took 16 s; b06b
 **That bounds the requests, but is no good result.** With fixed timeouts, active readers sleep for up to a minute, and the node idles meanwhile, because it has measured its rate while it was saturated. Appends do not keep their share either:
 the heads, tasks and timers of 37,000 requests come first, and only the heads count against a share. One task for each queue, with plain entries, would cost less than a task with timers for each request.
 
+No test that is expected to fail shows the remaining delays, which need saturated cores.
+
 ## What did not help
 
 | Attempt | Result |

@@ -72,3 +72,5 @@ Beyond a connection's 16th incomplete body, batches and writes count as bulk, of
 - Incomplete bodies on many connections [still refuse](bugs/incomplete-bodies-refuse-appends.md) large bodies, and all appends if their token has no subject. There are no quotas.
 - A client that does not read its socket fills the common backlog, and so can get slow readers evicted.
 - Tokens without a common subject, and the clients of a node without keys, have a share each.
+
+No test that is expected to fail shows the eviction of slow readers.

@@ -154,3 +154,5 @@ recovery from copies, also remove `<cluster ID>/recoveries/`, and use `--accept-
 
 A restore cannot do that by itself. A drill that empties a group leaves the same objects as a real recovery from copies. After the real one, clients have seen those streams
 vanish and may have reused their names, and their deletions before it may be in no object.
+
+`restore_earlier_streams_of_emptied_group_from_unchanged_bucket` in `crates/node/tests/lifecycle/restore/recoveries.rs` is expected to fail.

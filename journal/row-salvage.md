@@ -35,3 +35,5 @@ A salvage runs only if the tables' [parity](row-table-parity.md) cannot repair t
 - If the manifest, a table's trailer or the block with the node's checkpoint record is corrupt, no group is kept. The same holds if the disk has no space for the copy. The quarantine stays.
 - The node does not answer while it copies its rows.
 - A cluster with one replica neither quarantines nor salvages its rows. It stops or fails the affected reads, and changes only the tables that their parity repairs.
+
+No test that is expected to fail shows these limits.

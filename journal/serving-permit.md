@@ -47,3 +47,5 @@ No automatic rule follows from the existing ones. These were compared by reasoni
 | Run `cluster resume` automatically | Its probe finds only a copy that still runs. That no copy has run and stopped is the operator's statement |
 
 A fix needs heartbeats that are exclusive without the metadata group, such as numbered create-only objects. That changes the bucket's format and the models.
+
+`serve_other_groups_after_power_loss_beside_dead_voter_of_metadata_group` in `crates/node/tests/lifecycle/ownership.rs` is expected to fail.

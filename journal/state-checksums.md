@@ -108,6 +108,8 @@ It does not detect:
 - Wrong bytes on the disk or in the bucket, which have CRCs.
 - Anything in a group with one replica. With two, or with a voter down, a mismatch raises the alert and stops nobody.
 
+`answer_no_read_from_diverged_state_before_the_comparison` in `crates/replication/tests/scenarios/state_checks.rs` is expected to fail.
+
 ## Next leads
 
 - Give the operator a command that names the correct replica. Today an outvoted correct one can only be saved.

@@ -39,3 +39,5 @@ Counting every upload would leave one of 26 s no time for an election, and [had 
 **Tests.** `defer_bulk_writes_behind_an_uncommitted_largest_append` in `crates/replication` and `count_slow_upload_toward_its_waits_for_memory_and_for_a_leader` in `crates/gateway` fail without their fixes.
 
 **Workaround.** Send smaller bodies, or retry.
+
+**Open case.** `answer_slow_upload_within_30_s_of_its_first_byte` in `crates/gateway` is expected to fail. The burst and the late writer timeouts have no such test.

@@ -38,3 +38,5 @@ trusted without the bucket sent none, which 610721a fixes.
 `lead_no_group_on_copy_of_sole_voter_that_was_trusted_without_bucket`, `refuse_to_trust_copy_from_before_clean_stop` and `elect_no_leader_with_backup_of_removed_replica` fail without their fixes. `refuse_to_trust_copy_from_before_crash` and
 `lead_no_group_on_copy_from_after_last_publication` show the open case, and are expected to fail. The simulator's scenario `undetectable-copy` lets a survivor of
 `cluster recover` return to such a copy. Only its runs that do so may fail. Its first 40 seeds pass.
+
+**Open case.** `refuse_to_trust_snapshot_from_before_crash` and `lead_no_group_on_snapshot_from_after_last_publication` in `crates/node/tests/lifecycle` are expected to fail.

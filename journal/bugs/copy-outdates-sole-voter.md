@@ -22,3 +22,5 @@ simulated operator follows that advice (bcb16bd).
 the [same proof](copy-after-last-publication.md) applies. Start the copy again, or run `cluster recover`.
 
 **Tests.** `lead_after_claim_of_bucket_has_discarded_winner_of_clean_stop` fails without the fix. `lead_on_original_directory_after_unused_copy_has_run` passes since e1f546e8, because [copied files](../copied-directories.md) of a crashed node no longer lead.
+
+**Open case.** `lead_on_original_directory_after_unused_snapshot_has_run` in `crates/node/tests/lifecycle/sole_voters.rs` is expected to fail.

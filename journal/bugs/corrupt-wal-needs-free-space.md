@@ -17,3 +17,5 @@ With a WAL of about 100 MiB and 70 MiB free, a real node started with 10 MiB.
 
 **What remains.** Adding or removing a link changes a file's change time, which counts as a [restore](../restores-in-place.md). In one run of a tester (a model), a power loss within 10 s of
 the quarantine's deletion therefore left the directory's move unconfirmed. The other two nodes kept serving.
+
+**Open case.** It has no test that is expected to fail.

@@ -12,3 +12,5 @@ The 200 requests were not repeated on real processes.
 **Cost.** An equal request that has waited for 5 s gets a retryable 503 `fork_in_progress`. Requests through different workers still copy each page once for each worker.
 
 **Test.** `copy_each_page_once_for_equal_concurrent_forks` in `crates/gateway` fails without the fix.
+
+**Open case.** It has no test that is expected to fail.

@@ -23,3 +23,5 @@ fail without it. It was not run on real processes.
 - A snapshot that does not fit on a follower waits for space. The replica needs those bytes, and [other groups continue](full-follower-refuses-needed-snapshot.md).
 - A hot file whose copy does not fit has no timer. Every checkpoint computes the timers again, and the file's live fragments cause one when they are uploaded or trimmed. So it waits only on a node that
   takes no writes while the store is down, and such a node neither needs the space nor promises erasure.
+
+**Open case.** It has no test that is expected to fail.

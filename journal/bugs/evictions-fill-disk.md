@@ -19,3 +19,5 @@ Waiting only when no quorum has space for evictions was rejected, by reasoning: 
 **What remains.** A restore is exempt, and a follower of release 0.3 does not report its state. A follower that has dropped entries still takes the evictions among them once the quorum needs it.
 
 **Tests.** `delay_evictions_while_disk_refuses_deletions` and `delay_evictions_while_quorum_needs_follower_whose_disk_refuses_deletions` in `crates/node/tests/lifecycle/full_disks.rs` fail without their fixes. They do not cover a run that ends early.
+
+**Open case.** It has no test that is expected to fail.

@@ -17,3 +17,5 @@ In a rolling upgrade, 39 of 39 expired streams returned, and 22 of 22 after rest
 
 The step back could be prevented, but the rest cannot. With all nodes ahead or the store behind, every comparison of two clocks gives the same result. So any rule that saves these streams lets
 one wrong clock, which the fault model tolerates, overrule all others. The old bug needs a wrong majority, which it excludes.
+
+**Open case.** `keep_stream_until_its_expiry_time_beside_fast_majority_of_clocks` in `crates/replication/tests/scenarios/clocks.rs` is expected to fail.

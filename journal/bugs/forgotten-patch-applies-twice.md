@@ -23,3 +23,5 @@ two copies still cause the repetition. Failing in these cases would fail every c
 
 **Tests.** `applies no patch again that the stream may have forgotten` in `metadata.test.js`, `test_never_repeat_forgotten_patch` in `test_metadata.py`, and
 `repeat_a_refused_patch_only_if_the_stream_would_remember_it` in `crates/client/tests/retries.rs`.
+
+**Open case.** `recognize_repeated_update_after_sixteen_others` in `crates/streams` is expected to fail. It shows the 412 that makes a client repeat its patch. The case below version 7 has no such test.

@@ -26,3 +26,5 @@ A deletion every 10 s succeeded in all runs.
 **What remains.** The delay starts again with each leader. It does not run on a leader with space whose followers are both full, nor do evictions on a disk that refuses deletions.
 
 **Test.** `archive_idle_streams_while_full_disk_stops_the_service_clock` in `crates/node/tests/lifecycle/full_disks.rs` was an expected failure.
+
+**Open case.** `archive_idle_streams_while_only_followers_are_full` in `full_disks.rs` is expected to fail.

@@ -16,3 +16,5 @@ The clients then still [recreated a deleted feed after a lost answer](retried-cr
 
 **Tests.** `ignore_late_attempts_that_name_an_earlier_version` in `crates/cli/tests/cluster/feeds.rs` checks the server. `test_ignore_late_attempts_after_later_changes` and its TypeScript twin replay the
 clients' own requests, and fail without the clients' change. No test replays the Rust client's requests.
+
+**Open case.** It has no test that is expected to fail.

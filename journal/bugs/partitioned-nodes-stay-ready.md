@@ -23,3 +23,5 @@ The small side may hold the quorum of some groups, which nobody else can serve.
 **What remains.** A small side that has the metadata group's quorum stays ready. So does a side with over a third of the nodes.
 
 **Test.** `become_unready_on_small_side_of_partition` in `crates/node/tests/lifecycle/readiness.rs` fails without the fix.
+
+**Open case.** `become_unready_on_small_side_that_has_the_coordinator` and `become_unready_on_small_side_with_over_a_third_of_the_nodes` in `crates/node/tests/lifecycle/readiness.rs` are expected to fail.

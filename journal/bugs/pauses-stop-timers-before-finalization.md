@@ -9,3 +9,5 @@
 **Cost.** Until the upgrade is finalized, a timer can [fire after a pause](ttl-fires-when-paused-node-resumes.md), as in release 0.3.
 
 **Test.** `stop_no_clock_for_a_pause_before_the_upgrade_is_finalized` in `crates/router`.
+
+**Open case.** It has no test that is expected to fail.

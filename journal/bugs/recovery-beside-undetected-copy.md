@@ -16,3 +16,5 @@ could save the commit. The reachable disks and the bucket are equal. There, X wa
 Dropping X in both runs would lose an acknowledged append after every dead node beside an unclean reboot, to protect against a rollback.
 
 **Test.** `cut_overwritten_append_beside_undetected_copy_of_voter` in `crates/node/tests/lifecycle/ownership/undetected.rs` is expected to fail.
+
+**Open case.** `cut_overwritten_append_beside_snapshot_of_voter` in `undetected.rs` is expected to fail.

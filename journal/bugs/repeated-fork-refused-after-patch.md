@@ -14,3 +14,5 @@ Letting it match any expiry would have needed no stored bit, but would confirm a
 That cannot be fixed: its row equals that of a fork which another client has created with that expiry stated, beside a source that always had the current one, and the request must then get 409.
 
 **Test.** `match_inherited_expiry_after_the_source_has_changed` in `crates/streams`.
+
+**Open case.** `match_inherited_expiry_of_fork_from_before_cluster_version_7` in `crates/streams` is expected to fail.

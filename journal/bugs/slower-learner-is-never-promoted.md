@@ -19,3 +19,5 @@
 With it, the tester's script repaired all groups in 4 s under 30,000 appends/s, in one run.
 
 **Cost.** If a quorum needs the new voter at once, its first commit can wait for a second of entries. A learner that stays more than a second and 256 entries behind is still not promoted.
+
+**Open case.** `promote_learner_that_lags_by_over_a_second` in `catch_up.rs` is expected to fail.

@@ -18,3 +18,5 @@ An earlier tester's script for blocked writer timeouts requires that 204 in its 
 in `crates/gateway` fail without the fix.
 
 **Workaround.** After such a 504, the fork is deleted. Repeat the request later.
+
+**Open case.** `confirm_deletion_of_a_fork_whose_source_does_not_answer` in `crates/gateway` is expected to fail.

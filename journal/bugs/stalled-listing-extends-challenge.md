@@ -27,3 +27,5 @@ gives a running original as much time as before. The smaller of two samples was 
 if the latency varies and a running original's own request is the slow one. `cluster resume` ends it on the operator's statement.
 
 **Test.** `serve_soon_after_power_loss_and_store_stall` in `crates/node/tests/lifecycle/ownership.rs` fails without the fix. `serve_soon_after_power_loss_and_store_errors` is its passing control.
+
+**Open case.** `serve_soon_after_store_stall_that_follows_the_challenge` in `crates/node/tests/lifecycle/ownership.rs` is expected to fail.

@@ -21,3 +21,5 @@ remaining work.
 
 **Tests.** `print_remedies_for_stopped_node_store_errors_and_exhausted_hot_budget` in `crates/cli/tests/cluster/monitoring.rs`, and `estimate_no_rebuild_when_degraded_groups_lose_their_leaders` in
 `crates/placement`, which fails without the fix.
+
+**Open case.** It has no test that is expected to fail.

@@ -23,3 +23,5 @@ began after its stop. A voter that dies between the stop and the start still lea
 
 **Tests.** `serve_beside_dead_voter_after_stop_during_store_outage` and `verify_only_first_successor_of_stop_during_store_outage` in
 `crates/node/tests/lifecycle/interrupted_restarts.rs` fail without the fix.
+
+**Open case.** `serve_beside_voter_that_dies_after_stop_during_store_outage` in `interrupted_restarts.rs` is expected to fail.

@@ -24,3 +24,5 @@ A worker's turn has one more comparison, which was not benchmarked.
 **Limit.** A refusal in the last 100 ms of a process is still forgotten with it. That fires a timer only if its `Retry-After` outlasts the hold of that end, which is 4 s after the next run's first answer, or 25 s.
 Up to a crash, the leader gets the same messages with and without that refusal. So a fix must either delay every refusal until a replica has confirmed its report, which an overloaded node cannot afford,
 or hold all timers for the longest `Retry-After` after each restart. Neither was built.
+
+**Open case.** It has no test that is expected to fail.

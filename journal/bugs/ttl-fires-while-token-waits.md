@@ -18,3 +18,5 @@ A valid and a forged token on a new connection cause the same steps up to the ve
 That was not built, because behind a proxy the forged tokens arrive on the same connections.
 
 **Tests.** `hold_timers_while_a_token_waits_and_report_its_refusal_unless_most_are_forged` in `crates/gateway` and `renew_timer_after_an_unnamed_wait_that_began_before_its_deadline` in `crates/replication`.
+
+**Open case.** It has no test that is expected to fail.

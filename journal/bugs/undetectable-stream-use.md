@@ -12,3 +12,5 @@ No rule can therefore be right in both. The [manual](../../docs/tiering.md#reten
 A download also has no hold in its first 100 ms. That case could be told apart, but only by two log entries for every read of a stream with a short TTL.
 
 A longer wait moves the first and the third limit, and delays the expiry after every crash by as much. For the third, a silent node [holds all timers](../delay-watermarks.md) of the cluster.
+
+**Open case.** `await_node_whose_clients_are_cut_off_for_a_minute` in `crates/replication/tests/scenarios/timers.rs` is expected to fail. It shows the third limit.
