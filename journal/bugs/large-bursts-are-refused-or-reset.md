@@ -21,5 +21,3 @@ They are the bounds of the request budgets, and were left as they are.
 
 **Tests.** `send_large_listing_pages_at_the_pace_of_their_connection` in `crates/gateway` fails without the fix. `delay_listings_only_once_for_pages_that_nobody_reads` failed with its first version, in which
 any page that ended made listings wait again. `admit_a_burst_of_reads_from_the_end` shows the refused reads, and is expected to fail.
-
-**Open case.** It has no test that is expected to fail.
