@@ -109,5 +109,5 @@ and only 40 errors fell outside of those. Runs without an ejection had none. The
 ## Next
 
 1. A stopping node stays for up to 14 s to move its tails, but gives up its leaderships at once. The other zones thus get half as many writes again while they verify the tails' tokens. It could lead until its tails are gone, but the route map
-   and all clients would need a state for a node that takes writes and no tails.
+   and all clients would need a state for a node that takes writes and no tails. Without that state, a gradual handover [gained nothing measurable](bugs/resubscriptions-take-write-credit.md#what-failed).
 2. A returning node could lead each group as soon as that one has caught up.

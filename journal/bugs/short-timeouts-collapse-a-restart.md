@@ -1,6 +1,6 @@
 # Clients with a short timeout collapse a rolling restart at the peak
 
-**Status: fixed on three nodes, and not yet repeated at the peak.** Clients that also ignore `Retry-After` still collapse a cluster. No acknowledged byte was lost or wrong.
+**Status: open.** The fix below helps in an overload of writes alone. A restart at the peak [still collapses](#what-remains), and so does a cluster beside clients that ignore `Retry-After`. No acknowledged byte was lost or wrong.
 
 **Found by** a [run of the peak](../peak-of-release-0.4.md) on 48 machines of two cores, whose hosts stole a sixth of the CPU time. Six of the 24 generators were those of 61ca79ea, with `--request-timeout 200ms`.
 They repeat a write or a waiting read on another node after that time.
@@ -37,6 +37,18 @@ while the others backed off as told. Most admitted writes were then copies, and 
 | 85 in batches, where the other three quarters ignore `Retry-After` | **5, 3, 8** | **16, 8, 14** |
 
 The two parts of the fix were not measured apart. In the last row, producers with 64 appends in flight repeat each refusal at once, about 400,000 times a second. Parsing and refusing those takes the workers' time.
-Refusing whole batches before they are parsed is left to try.
+Refusing whole batches before they are parsed was not tried, for lack of time.
 
-**Tests.** `keep_queue_short_while_clients_repeat_waiting_writes` and `shed_nothing_for_duplicates_of_failover_or_without_queue` in `crates/router/tests/router/overload.rs`. Only the benchmark covers the short refusals.
+**Tests.** `keep_queue_short_while_clients_repeat_waiting_writes` and `shed_nothing_for_duplicates_of_failover_or_without_queue` in `crates/router/tests/router/overload.rs`. Only the benchmark covers the short refusals. `tests/known-bugs/ignored_retry_after_collapses_throughput.py` is expected to fail.
+
+## What remains
+
+The restart on 48 machines collapsed again at ed7b4c5e. The six generators had 37 million timeouts of appends and 33 million of reads, and got only 0.6 million refusals. A node had 6,000-10,000 requests a second instead of 1,600,
+and its open tails fell from 43,000 to 10,000. A tail that is abandoned within 1.8 s never causes the [early refusal](../reader-admission.md#holding-requests-caused-a-storm), so its client repeats it without end.
+
+**A failed attempt** counted those abandonments for each connection, and then refused its new tails on arrival, with a `Retry-After`. In a unit test, 3,000 such readers then sent under 1,000 requests a second instead of 18,000.
+It ran in a [local restart](resubscriptions-take-write-credit.md#measurements) with a quarter of the load from such a generator, and with 6e88ba31 on both sides. The other clients' acknowledgement p99 was
+8.2, 20 and 6.6 s with it, and 0.1, 1.0 and 4.7 s without, so it was not committed.
+
+In the last of those runs, the generator saw no refusal at all. Its requests probably wait in its own connection for longer than their timeout, where no answer of the node can come in time.
+Closing such a connection, or giving its input a smaller share, is left to try.
