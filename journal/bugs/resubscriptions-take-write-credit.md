@@ -28,7 +28,7 @@ The [method](../paced-reconnections.md#method) is that of paced reconnections, w
 | Only beside subscriptions (e293811e) | 0.9, **4.6**, 0.2 | 1.2, 2.4, 3.7 | 37, 16, 1 | 74, 132, 57 |
 
 **The first version was a regression.** In a lasting overload beside [clients with short timeouts](short-timeouts-collapse-a-restart.md), it stored 2,000-18,000 appends a second instead of 21,000-34,000, in five of five pairs.
-The second stored 31,000, 24,000 and 33,000, against 27,000, 30,000 and 35,000.
+The second stored 31,000, 24,000 and 33,000, against 27,000, 30,000 and 35,000. One restart beside such clients collapsed with it, as without it (a p99 of 9 s against 20 s).
 
 ## What failed
 
