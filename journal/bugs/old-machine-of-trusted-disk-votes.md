@@ -22,3 +22,4 @@ A time limit since the last leader was rejected: a paused candidate reads old ap
 
 **Tests.** In `crates/node/tests/lifecycle/outdated_directories/old_machines.rs`, `elect_no_voter_of_five_that_has_missed_two_simultaneous_moves` and `elect_no_voter_that_has_missed_move_of_trusted_disk` fail without
 their fixes, and `elect_no_voter_of_five_that_has_missed_two_successive_moves` passes without them too. `refuse_to_trust_moved_disk_of_crashed_node_while_voter_is_cut_off` covers copied files.
+`elect_no_voter_that_was_cut_off_during_move_of_trusted_snapshot` is expected to fail.

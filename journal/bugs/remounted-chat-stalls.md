@@ -25,7 +25,7 @@ The last three came from reading the code, and their tests confirmed them.
 
 **Cost.** The replay passes `messageId` and `trigger` in the options of `sendMessage`. All four tested SDK versions copy them into the request, but do not document it.
 
-**Still open.** A reload while a request has no answer [can repeat that step](../../docs/ai-sdk.md#limits). The stress test meant to exclude such
+**A separate bug.** A reload while a request had no answer [could repeat that step](reload-repeats-or-misses-step.md). The stress test meant to exclude such
 reloads, but its guard searched the saved request for the stream's name, which a default message ID also contains.
 
 **Tests.** Each test in `clients/typescript/test/ai-sdk/shared-state.js` fails without the fixes, one of them only with `extendChat`.

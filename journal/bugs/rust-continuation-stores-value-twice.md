@@ -1,6 +1,6 @@
 # Continuing after a failed Rust producer could store a value twice
 
-**Found by** an independent tester (a model) in the Python client. The Rust client documented the same continuation. It is [open](dead-producer-cannot-be-fenced.md) after a `tailwater append` that is killed or stays cut off.
+**Found by** an independent tester (a model) in the Python client. The Rust client documented the same continuation. It stayed open after a `tailwater append` that is killed or stays cut off, until [the barrier](dead-producer-cannot-be-fenced.md) (ab445e6d). The rest of this file predates that.
 
 **How it showed.** An append timed out. The program read the stream, and continued with a new producer. The abandoned attempt arrived afterwards: `one two three two `.
 

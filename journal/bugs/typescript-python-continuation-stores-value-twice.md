@@ -1,6 +1,6 @@
 # The documented continuation after a failed producer stored a value twice
 
-**Found by** independent testers (models), on real processes. It is [open](dead-producer-cannot-be-fenced.md) for a process that dies with a random producer ID.
+**Found by** independent testers (models), on real processes. It stayed open for a process that dies with a random producer ID, until [the barrier](dead-producer-cannot-be-fenced.md) (ab445e6d). The rest of this file predates that.
 
 **How it showed.** A producer failed during a network outage. As the READMEs say, the application read `one ` and continued with a new producer. The
 kernel then retransmitted the abandoned append: `one two three two `.
