@@ -23,3 +23,5 @@ link can carry, which is what [the pacing](../catch-up-pacing.md) exists to prev
 
 **Tests.** `reduce_lag_although_each_append_exceeds_the_rate_between_two_appends` and `report_writes_and_steady_use_of_the_rate_while_follower_lags_by_large_appends`
 in `crates/replication/tests/scenarios/load_limits.rs` fail without the fix. In the tester's case, the node was ready after 4.4 s. CI's failure left no trace that proves the same cause.
+
+**Repetition.** The command of `faults/large-streams` passed 21 of 21 runs with a release build of e293811e, three at a time on four cores of a busy machine. CI uses a debug build.
