@@ -1,4 +1,4 @@
-//! Applies the rates that the node's pacer allows to late uploads, merges and scans. See `journal/background-pacing.md`.
+//! Applies the rates that the node's pacer allows to late uploads, merges and cold reads. See `journal/background-pacing.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -27,6 +27,8 @@ pub struct TieringPacing {
     pub rewrites: AdjustableRate,
     /// Limits large cold pages, and so the CPU time that history scans take from requests.
     pub scans: AdjustableRate,
+    /// Limits the other cold pages. Each counts as one byte, because its size hardly changes its CPU time.
+    pub small_cold_reads: AdjustableRate,
     /// What the bytes that the led groups have added to their segments will take in objects, like the rates' bytes.
     pub ingested_bytes: Counter,
     /// Decaying sums of the stream bytes in recently encoded objects, and of those objects' sizes.

@@ -8,6 +8,8 @@ use tailwater_types::CommitDelay;
 /// A window is extended within this range until it has [`MIN_COMMIT_COUNT`] commits.
 const WINDOW_RANGE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(200));
 const MIN_COMMIT_COUNT: u64 = 8;
+/// Cycles are this long while the workers wait for a CPU two fifths of the time. At the peak they last 6-12 ms.
+const SATURATED_CYCLE_LENGTH: Duration = Duration::from_millis(15);
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct CommitWindow {
@@ -17,6 +19,8 @@ pub(super) struct CommitWindow {
     pub delay: Option<CommitDelay>,
     /// The mean time for which input has waited for a shard's turn.
     pub queue_delay: Duration,
+    /// The length of the node's long cycles at the window's end, or zero.
+    pub cycle_length: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -30,7 +34,12 @@ pub(super) struct CommitMeter {
 
 impl CommitMeter {
     /// Returns the window that ends now, if any. `elapsed` is the time since the last call.
-    pub fn finish_window(&mut self, shards: &[ShardHealth], elapsed: Duration) -> Option<CommitWindow> {
+    pub fn finish_window(
+        &mut self,
+        shards: &[ShardHealth],
+        cycle_length: Duration,
+        elapsed: Duration,
+    ) -> Option<CommitWindow> {
         let iter_totals = || shards.iter().map(|shard| shard.commits);
         let commit_count =
             iter_totals().map(|totals| totals.count).sum::<u64>().saturating_sub(self.commit_count);
@@ -46,7 +55,7 @@ impl CommitMeter {
         let min_delay = iter_totals().filter_map(|totals| totals.min_delay).min().filter(|_| has_delay);
         let delay = min_delay.map(|min| CommitDelay { mean: total_delay.div_f64(commit_count as f64), min });
         let queue_delay = self.measure_queue_delay(shards);
-        Some(CommitWindow { duration: std::mem::take(&mut self.duration), delay, queue_delay })
+        Some(CommitWindow { duration: std::mem::take(&mut self.duration), delay, queue_delay, cycle_length })
     }
 
     /// Returns the mean since the previous call.
@@ -59,6 +68,11 @@ impl CommitMeter {
 }
 
 impl CommitWindow {
+    /// Unlike a comparison of commit delays, this needs no baseline, which a lasting overload would raise.
+    pub fn lacks_cpu_time(&self) -> bool {
+        self.cycle_length >= SATURATED_CYCLE_LENGTH
+    }
+
     /// Returns the moving `average` after a window with `value`.
     pub fn update_average(&self, average: f64, value: f64, time_constant: Duration) -> f64 {
         average + (value - average) * self.duration.div_duration_f64(time_constant)
@@ -69,7 +83,12 @@ impl CommitWindow {
     pub fn create(mean_ms: f64, min_ms: u64) -> Self {
         let delay =
             CommitDelay { mean: Duration::from_secs_f64(mean_ms / 1e3), min: Duration::from_millis(min_ms) };
-        Self { duration: WINDOW_RANGE.0, delay: Some(delay), queue_delay: Duration::ZERO }
+        Self {
+            duration: WINDOW_RANGE.0,
+            delay: Some(delay),
+            queue_delay: Duration::ZERO,
+            cycle_length: Duration::ZERO,
+        }
     }
 }
 
@@ -85,7 +104,8 @@ mod tests {
                 turn_totals: (turn_count, Duration::from_millis(total_ms)),
                 ..Default::default()
             };
-            let window = meter.finish_window(&[shard.clone(), shard], WINDOW_RANGE.1).unwrap();
+            let window =
+                meter.finish_window(&[shard.clone(), shard], Duration::ZERO, WINDOW_RANGE.1).unwrap();
             assert_eq!(window.queue_delay, Duration::from_millis(expected_ms));
         }
     }

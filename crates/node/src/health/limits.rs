@@ -5,6 +5,7 @@ use std::time::Duration;
 use tailwater_replica_store::SnapshotRates;
 use tailwater_replication::{LoadLimits, ShardHealth};
 
+use super::cold_read_rate::ColdReadRate;
 use super::commit_meter::CommitMeter;
 use super::leader_weight::{WeightController, exclude_follower_delay};
 use super::pacer::{BackgroundLoad, BackgroundPacer, TrafficClasses};
@@ -14,6 +15,7 @@ pub(super) struct LoadController {
     meter: CommitMeter,
     weight: WeightController,
     pacer: BackgroundPacer,
+    cold_reads: ColdReadRate,
 }
 
 impl LoadController {
@@ -27,6 +29,10 @@ impl LoadController {
 
     pub fn get_background_rates(&self) -> TrafficClasses {
         self.pacer.get_rates()
+    }
+
+    pub fn get_cold_reads_per_second(&self) -> u64 {
+        self.cold_reads.get_reads_per_second()
     }
 
     pub fn get_snapshot_rates(&self) -> SnapshotRates {
@@ -46,10 +52,12 @@ impl LoadController {
         shards: &[ShardHealth],
         background: BackgroundLoad,
         is_impaired: bool,
+        cycle_length: Duration,
         elapsed: Duration,
     ) {
-        let Some(window) = self.meter.finish_window(shards, elapsed) else { return };
+        let Some(window) = self.meter.finish_window(shards, cycle_length, elapsed) else { return };
         self.weight.update_weight(exclude_follower_delay(window, shards), shards, is_impaired);
         self.pacer.update_rates(window, shards, background);
+        self.cold_reads.update_rate(window, background.small_cold_read_count, background.worker_count);
     }
 }

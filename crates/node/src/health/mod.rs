@@ -3,6 +3,7 @@
 //! The node decides by itself, from the opinions in its peers' heartbeats. See `journal/health.md`.
 
 mod assessment;
+mod cold_read_rate;
 mod commit_meter;
 mod leader_weight;
 mod limits;
@@ -160,6 +161,7 @@ impl HealthMonitor {
             &shards,
             self.measure_background_load(&shards),
             impairment.is_some(),
+            self.node.workers.mailboxes.get_cycle_length(),
             elapsed,
         );
         self.apply_background_rates(&health.load);
@@ -192,6 +194,7 @@ impl HealthMonitor {
                 rewrites: pacing.rewrites.get_passed_bytes(),
                 scans: pacing.scans.get_passed_bytes(),
             },
+            small_cold_read_count: pacing.small_cold_reads.get_passed_bytes(),
             ingested_bytes: pacing.ingested_bytes.get_value(),
             // A full disk refuses appends like a full hot budget, and uploads free it too.
             hot_budget_ratio: if disk_space.is_full() { 1.0 } else { hot_budget_ratio },
@@ -209,6 +212,7 @@ impl HealthMonitor {
         self.shared.tiering.pacing.backlog_uploads.set_bytes_per_second(rates.backlog_uploads);
         self.shared.tiering.pacing.rewrites.set_bytes_per_second(rates.rewrites);
         self.shared.tiering.pacing.scans.set_bytes_per_second(rates.scans);
+        self.shared.tiering.pacing.small_cold_reads.set_bytes_per_second(load.get_cold_reads_per_second());
     }
 
     pub(crate) async fn monitor_health(&self) {

@@ -20,6 +20,7 @@ const NORMAL_POLICY: RatePolicy = RatePolicy {
     initial_increase_factor: INCREASE_FACTOR,
     use_time_constant: Duration::ZERO,
     max_rate_factor: 1.0,
+    needs_cpu_time: true,
 };
 /// Applies while the node sends or receives snapshots. Redundancy is worth more delay than other background traffic, and
 /// the normal policy takes checkpoints, bursts and the gaps between pages for congestion. See `journal/replica-copies.md`.
@@ -30,6 +31,7 @@ const SNAPSHOT_POLICY: RatePolicy = RatePolicy {
     initial_increase_factor: 1.3,
     use_time_constant: Duration::from_secs(1),
     max_rate_factor: 2.0,
+    needs_cpu_time: false,
 };
 /// The rate also falls above this delay of the follower, which would soon miss heartbeats and drop entries.
 const MAX_FOLLOWER_DELAY: Duration = Duration::from_millis(100);
@@ -59,6 +61,8 @@ struct RatePolicy {
     use_time_constant: Duration,
     /// Multiplies the upper end of [`RATE_RANGE`].
     max_rate_factor: f64,
+    /// Whether the rate also falls while the workers lack CPU time, whatever the baseline.
+    needs_cpu_time: bool,
 }
 
 fn has_snapshots(shards: &[ShardHealth]) -> bool {
@@ -86,6 +90,7 @@ pub(super) struct TrafficClasses {
 pub(super) struct BackgroundLoad {
     /// Totals since the start.
     pub sent_bytes: TrafficClasses,
+    pub small_cold_read_count: u64,
     /// What the led groups have added to their segments since the start.
     pub ingested_bytes: u64,
     /// The used part of the hot budget.
@@ -210,6 +215,7 @@ impl BackgroundPacer {
                 self.delayed_window_count =
                     if is_delayed { self.delayed_window_count.saturating_add(1) } else { 0 };
                 let is_congested = self.delayed_window_count >= policy.delayed_window_count
+                    || (policy.needs_cpu_time && window.lacks_cpu_time())
                     || shards.iter().any(|shard| shard.catch_up_delay > MAX_FOLLOWER_DELAY);
                 if self.spare_rate <= min_rate {
                     let delay = delay.min(2.0 * *baseline + NORMAL_POLICY.tolerated_delay.as_secs_f64());
@@ -314,6 +320,16 @@ mod tests {
             build_window,
         );
         assert!(rates[100..].iter().flatten().all(|rate| (6..=10).contains(rate)), "{rates:?}");
+    }
+
+    /// Cold reads have raised the commit delay, which becomes the baseline.
+    #[test]
+    fn upload_at_the_minimum_rate_while_the_workers_lack_cpu_time() {
+        let window =
+            CommitWindow { cycle_length: Duration::from_millis(20), ..CommitWindow::create(50.0, 2) };
+        let rates =
+            list_class_rates(ShardHealth::default(), BackgroundLoad::default(), 2, &[UPLOADS], |_| window);
+        assert!(rates[100..].iter().all(|rates| rates[0] <= 3), "{rates:?}");
     }
 
     #[test]

@@ -32,7 +32,7 @@ use self::queue::{ReadPermit, ReadQueue};
 use self::receipts::ReceiptCache;
 use crate::{Counter, TieringContext};
 
-/// A page with at least this many cold bytes is taken for part of a scan, and is paced.
+/// A page with at least this many cold bytes is taken for part of a scan, and is paced by its size.
 const MIN_PACED_BYTES: u64 = 256 << 10;
 
 /// The most work of a read outside the thread pool, in bytes that take as long to decompress.
@@ -264,13 +264,15 @@ impl StoredReader {
         reporter: &ColdWaitReporter<'_>,
     ) -> Option<ReadPermit> {
         let is_scan = cold_byte_count >= MIN_PACED_BYTES;
-        let queue = if is_scan { &self.scans } else { &self.small_cold_reads };
+        let pacing = &self.context.pacing;
+        let (queue, rate, cost) = match is_scan {
+            true => (&self.scans, &pacing.scans, cold_byte_count),
+            false => (&self.small_cold_reads, &pacing.small_cold_reads, 1),
+        };
         let waiter = queue.add_waiter(request, memory_bytes)?;
         reporter.report_wait();
         let permit = waiter.wait_for_permit().await?;
-        if is_scan {
-            self.context.pacing.scans.wait_for_turn(cold_byte_count).await;
-        }
+        rate.wait_for_turn(cost).await;
         Some(permit)
     }
 

@@ -105,6 +105,15 @@ async fn refuse_scans_above_their_budget_but_admit_small_reads() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn start_small_cold_reads_at_the_current_rate() {
+    let node = start_cold_node(build_config(), 100, 0).await;
+    node.context.pacing.small_cold_reads.set_bytes_per_second(10);
+    let results = join_all((0..5).map(|id| time_read(&node, build_initial_context(id), 100))).await;
+    assert!(results.iter().all(|(result, _)| result.is_ok()), "{results:?}");
+    assert!((390..=510).contains(&results[4].1), "{results:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn charge_small_cold_reads_for_a_decompressed_block() {
     // Half of this is for small reads, which leaves room for 8 of them.
     let cold_read_bytes = 2 * 8 * (STORED_READ_OVERHEAD_BYTES + 100);
