@@ -7,3 +7,5 @@ The 30 minutes with faults have [never passed](peak-with-faults.md), and have no
 1. Does `tailwater bench` pass with its default `--drain-timeout`, now that whole zones restart one after the other? Is the whole run's p99 within 100 ms?
 2. Is every acknowledged byte still there afterwards?
 3. Do [clients with a short timeout](bugs/short-timeouts-collapse-a-restart.md) still collapse a rolling restart?
+
+After the first run, one more question needs separate machines, but only single cells: do two fixes remove the overloads after the stall and in the restart?
