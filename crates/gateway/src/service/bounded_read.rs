@@ -73,6 +73,11 @@ impl StreamService {
 
     async fn read_until(&self, reader: InitialReader<'_>, before: ReadStart) -> Result<Response, Problem> {
         let (query, end) = (reader.query, locate_end(reader, Some(before)).await?);
+        if (query.start, before) == (ReadStart::Tail, ReadStart::Tail) {
+            // A second read would start after any append since the first.
+            let end_offset = end.offset;
+            return self.respond_with_page(query, end, end_offset, reader.client).await;
+        }
         let min_start =
             if let ReadStart::At(token) = query.start { token.offset } else { end.info.start_offset };
         let max_bytes = end.offset.saturating_distance_from(min_start).min(query.get_first_page_bytes());

@@ -284,3 +284,21 @@ fn repeat_read_only_for_a_position_or_incarnation_that_its_client_has_not_named(
         }
     });
 }
+
+#[test]
+fn resolve_now_once_for_offset_and_before() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "ab").await;
+        let mut is_first_read = true;
+        // The second byte is appended after the first read.
+        server.set_read_filter(move |mut result| {
+            if let (Ok(page), true) = (&mut result, std::mem::take(&mut is_first_read)) {
+                page.offset.0 = 1;
+                page.info.tail_offset.0 = 1;
+            }
+            result
+        });
+        assert_eq!(read_range(&client, "s?offset=now&before=now").await, (1..1, String::new()));
+    });
+}
