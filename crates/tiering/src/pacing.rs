@@ -27,7 +27,7 @@ pub struct TieringPacing {
     pub rewrites: AdjustableRate,
     /// Limits large cold pages, and so the CPU time that history scans take from requests.
     pub scans: AdjustableRate,
-    /// Limits the other cold pages. Each counts as one byte, because its size hardly changes its CPU time.
+    /// Limits the other cold pages that need a GET. Each counts as one byte, because its size hardly changes its CPU time.
     pub small_cold_reads: AdjustableRate,
     /// What the bytes that the led groups have added to their segments will take in objects, like the rates' bytes.
     pub ingested_bytes: Counter,

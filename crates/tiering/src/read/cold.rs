@@ -109,6 +109,21 @@ impl ColdReader {
         self.read_blocks(&object, span, batches, decode).await?.ok_or_else(|| object.report_missing_content())
     }
 
+    /// Returns whether [`Self::read_range`] now needs no GET.
+    pub fn is_range_cached(
+        &self,
+        group: GroupId,
+        key: ObjectKey,
+        stream_id: StreamId,
+        range: Range<StreamOffset>,
+    ) -> bool {
+        let Some(footer) = self.footers.lock().get((group, key)) else { return false };
+        footer.find_blocks(stream_id, range).is_some_and(|span| {
+            let mut cache = self.blocks.lock();
+            footer.iter_block_ranges(&span).all(|range| cache.get((group, key, range.start)).is_some())
+        })
+    }
+
     /// Returns the blocks of `range`, unless the footer is unavailable.
     pub async fn locate_blocks(
         &self,

@@ -238,6 +238,9 @@ impl StoredReader {
                 .ok_or(StoredReadError::ColdReadsOverloaded)?;
             drop(plan_memory);
             let is_scan = cold_byte_count >= MIN_PACED_BYTES;
+            if !is_scan && !self.are_parts_cached(group, read, &parts) {
+                self.context.pacing.small_cold_reads.wait_for_turn(1).await;
+            }
             let batches = self.prefetcher.take_batches(group, read, request.client_id, is_scan).await;
             self.join_parts(group, read, parts, &batches).await
         };
@@ -264,16 +267,23 @@ impl StoredReader {
         reporter: &ColdWaitReporter<'_>,
     ) -> Option<ReadPermit> {
         let is_scan = cold_byte_count >= MIN_PACED_BYTES;
-        let pacing = &self.context.pacing;
-        let (queue, rate, cost) = match is_scan {
-            true => (&self.scans, &pacing.scans, cold_byte_count),
-            false => (&self.small_cold_reads, &pacing.small_cold_reads, 1),
-        };
+        let queue = if is_scan { &self.scans } else { &self.small_cold_reads };
         let waiter = queue.add_waiter(request, memory_bytes)?;
         reporter.report_wait();
         let permit = waiter.wait_for_permit().await?;
-        rate.wait_for_turn(cost).await;
+        if is_scan {
+            self.context.pacing.scans.wait_for_turn(cold_byte_count).await;
+        }
         Some(permit)
+    }
+
+    fn are_parts_cached(&self, group: GroupId, read: &StoredRead, parts: &[RangePart]) -> bool {
+        parts.iter().all(|part| match part {
+            RangePart::Hot(_) => true,
+            RangePart::Cold { object, range } => {
+                self.cold.is_range_cached(group, object.key, read.info.stream_id, range.clone())
+            }
+        })
     }
 
     /// Fetches the cold `parts`, and returns the bytes of all.

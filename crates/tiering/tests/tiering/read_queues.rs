@@ -114,6 +114,17 @@ async fn start_small_cold_reads_at_the_current_rate() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn delay_no_cached_reads_for_the_rate_of_small_cold_reads() {
+    let mut node = TestNode::start(1, build_config());
+    node.append_bytes(100);
+    node.drain_to_store().await;
+    node.verify_page(GROUP, 0, 100).await.unwrap();
+    node.context.pacing.small_cold_reads.set_bytes_per_second(10);
+    let results = join_all((0..5).map(|id| time_read(&node, build_initial_context(id), 100))).await;
+    assert_eq!((results, node.get_metrics().cold_reads.get_value()), (vec![(Ok(100), 0); 5], 6));
+}
+
+#[tokio::test(start_paused = true)]
 async fn charge_small_cold_reads_for_a_decompressed_block() {
     // Half of this is for small reads, which leaves room for 8 of them.
     let cold_read_bytes = 2 * 8 * (STORED_READ_OVERHEAD_BYTES + 100);
