@@ -118,6 +118,7 @@ delays appends:
 | Uploads of a backlog | 1.5 times the compressed size of the bytes that the node's groups now receive. That doubles when half of `storage.hot_budget` is used, and has no limit when the budget or the disk is full |
 | Merges | The compressed size of the bytes that the node's groups now receive, except while a backlog drains |
 | Cold reads of 256 KiB or more | 64 MiB/s for each worker. Their share is added to that |
+| Smaller cold reads that need a GET | 125 a second for each worker. They have [their own limit](bugs/stall-backlog-sheds-appends.md), which falls only while the workers lack CPU time |
 | Erasure | It never yields, because of its deadline |
 
 Uploads that are on time do not count as background traffic. The body of a late upload or a merged object leaves at its kind's rate, but within 8 s. It leaves at
