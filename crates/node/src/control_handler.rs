@@ -1,6 +1,7 @@
 //! Answers each [`ControlRequest`] as the node's current phase allows.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tailwater_placement::MemberChangeError;
@@ -183,7 +184,10 @@ impl Node {
                 codec::encode(&serde_json::to_string(&status).map_err(|error| error.to_string())?)
             }
             ControlRequest::GetMapUpdate { cluster_id, base_version } => {
-                codec::encode(&find_cluster(cluster_id).map(|cluster| cluster.build_map_update(base_version)))
+                let may_share_map =
+                    joined.as_ref().is_some_and(|joined| joined.may_share_map.load(Ordering::Relaxed));
+                let cluster = find_cluster(cluster_id).filter(|_| may_share_map);
+                codec::encode(&cluster.map(|cluster| cluster.build_map_update(base_version)))
             }
             ControlRequest::ChangeMembers { cluster_id, change, may_forward } => {
                 codec::encode(&match find_cluster(cluster_id) {

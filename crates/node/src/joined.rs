@@ -37,6 +37,8 @@ pub struct JoinedNode {
     pub(crate) trust_requester: TrustRequester,
     /// Whether the object store is a directory, and so may use the node's disk. Set by the startup checks.
     pub(crate) is_store_local: AtomicBool,
+    /// Whether the startup checks have accepted the directory and the store. Until then, the map may be a drill's.
+    pub(crate) may_share_map: AtomicBool,
     /// Set by the startup checks, and taken by the recovery.
     pub(crate) term_reports: TermReports,
 }
@@ -57,6 +59,7 @@ impl JoinedNode {
             status_collector: StatusCollector::new(node, &cluster, &ownership),
             trust_requester: TrustRequester::new(node, &cluster, &position_records),
             is_store_local: AtomicBool::new(false),
+            may_share_map: AtomicBool::new(false),
             term_reports: TermReports::default(),
             binding,
             fingerprints,
@@ -104,6 +107,7 @@ impl JoinedNode {
         .0?;
         self.binding.wait_for_cluster_store(url, endpoint).await?;
         self.recovery_records.verify_recovery_ids(|| self.stop_claims.is_resumed()).await?;
+        self.may_share_map.store(true, Ordering::Relaxed);
         let environment = &self.node.environment;
         let marker_id = environment
             .marker

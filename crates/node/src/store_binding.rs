@@ -181,13 +181,14 @@ impl StoreBinding {
         }
     }
 
-    /// An unreachable store ends the wait unless its URL has changed, so that an outage delays no repair.
+    /// An unreachable store ends the wait only without a `saved_url`, so that an outage delays no repair with an empty
+    /// disk. After a change of the URL or the endpoint, the directory or the bucket may be a drill's.
     async fn wait_for_catalog(&self, url: &str, saved_url: Option<&str>) {
         let cluster_id = self.cluster.descriptor.cluster_id;
         let mut poll_interval = MIN_POLL_INTERVAL;
         loop {
             let is_found = self.read_catalog(REQUEST_TIMEOUT).await;
-            if is_found.unwrap_or(saved_url.is_none_or(|saved_url| saved_url == url)) {
+            if is_found.unwrap_or(saved_url.is_none()) {
                 return;
             }
             if poll_interval == MAX_POLL_INTERVAL {

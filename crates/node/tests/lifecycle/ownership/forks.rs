@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 use super::{STREAM_COUNT, create_tiered_cluster, snapshot_machines};
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::identity::snapshot_to_new_machine;
+use crate::store_binding::{connect_faulty_store, connect_store};
 use crate::{check_streams, create_streams};
 
 /// Returns the original's machines, its nodes 1 and 3, and the disk of node 2 after the drill.
@@ -183,11 +184,43 @@ fn hold_disk_of_drill_on_other_store_address_that_starts_before_its_peers() {
     start_disk_of_drill_on_other_store_address_before_its_peers(false);
 }
 
-/// Without a coordinator, the original adopts the drill's addresses. See journal/bugs/disk-of-drill-supersedes-running-quorum.md.
+/// Without a coordinator, the original's nodes poll each other for a newer map.
 #[test]
-#[should_panic(expected = "groups are unavailable")]
 fn keep_addresses_beside_held_disk_of_drill_after_power_loss() {
     start_disk_of_drill_on_other_store_address_before_its_peers(true);
+}
+
+#[test]
+fn hold_disk_of_drill_at_other_endpoint_through_store_outage() {
+    for is_outage_in_drill in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, processes) = create_tiered_cluster(&mut launcher).await;
+            let snapshots = snapshot_machines(&machines);
+            let bucket = launcher.object_store.fork();
+            let drill_store = connect_store(&mut launcher, 1, bucket);
+            drill_store.state.lock().is_down = is_outage_in_drill;
+            launcher.node_stores.extend([2, 3].map(|id| (id, drill_store.clone() as _)));
+            let network = launcher.switch_to_new_network();
+            launcher.store_endpoint = Some("http://drill");
+            let drill = launcher.start_nodes(&snapshots);
+            sleep(Duration::from_secs(4)).await;
+            drill_store.state.lock().is_down = false;
+            sleep(Duration::from_secs(15)).await;
+            drop(drill);
+            (launcher.network, launcher.store_endpoint) = (network, None);
+            create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+            drop(processes);
+
+            let store = connect_faulty_store(&mut launcher);
+            store.state.lock().is_down = !is_outage_in_drill;
+            let _process = launcher.start_node(2, &snapshot_to_new_machine(&snapshots[1])).unwrap();
+            sleep(Duration::from_secs(4)).await;
+            store.state.lock().is_down = false;
+            let processes = [1, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+            sleep(Duration::from_secs(20)).await;
+            assert_streams_are_readable(&processes[0]).await;
+        });
+    }
 }
 
 #[test]
