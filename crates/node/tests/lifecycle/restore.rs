@@ -648,10 +648,14 @@ fn delete_merged_inputs_beside_missing_object_unless_they_hold_its_bytes() {
             assert_eq!(objects.len(), 4);
             let missing = if is_merged_object_missing { objects.pop_last() } else { objects.pop_first() };
             launcher.object_store.delete(&missing.unwrap().0).await.unwrap();
+            if is_merged_object_missing {
+                // With both inputs, the leader would repeat the merge.
+                launcher.object_store.delete(&objects.pop_last().unwrap().0).await.unwrap();
+            }
 
             let _processes = launcher.start_nodes(&machines);
             sleep(Duration::from_secs(40)).await;
-            assert_eq!(copy_objects(&launcher, 0).await.len(), if is_merged_object_missing { 3 } else { 1 });
+            assert_eq!(copy_objects(&launcher, 0).await.len(), if is_merged_object_missing { 2 } else { 1 });
         });
     }
 }

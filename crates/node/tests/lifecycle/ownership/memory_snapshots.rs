@@ -9,15 +9,15 @@ use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use tailwater_testkit::FaultyStore;
 use tailwater_tiering::Ownership;
-use tailwater_types::{ReadRequest, ReadStart};
+use tailwater_types::{Operation, ReadRequest, ReadStart};
 use tokio::time::sleep;
 
 use super::rollback::{list_paths, replace_bucket};
 use super::undetected::append_text;
 use super::{STREAM_COUNT, wait_for_ownership};
 use crate::cluster::{Launcher, Process, run_test, wait_until};
-use crate::restore::copy_objects;
-use crate::restore_branches::append_and_upload;
+use crate::restore::{copy_objects, enable_frequent_erasure};
+use crate::restore_branches::{append_and_upload, check_suffixes};
 use crate::store_binding::{connect_faulty_store, wait_until_trimmed};
 use crate::{build_name, create_streams};
 
@@ -118,6 +118,51 @@ fn repair_upload_that_memory_snapshot_deletes_before_next_heartbeat() {
             matches!(&result, Ok(Ok(page)) if page.data.ends_with(b"new")),
             "the append is lost: {result:?}"
         );
+    });
+}
+
+/// Returns a cluster with one group, whose two streams are only in a merged object and in its inputs.
+async fn start_cluster_with_merge(launcher: &mut Launcher) -> Vec<Process> {
+    enable_frequent_erasure(launcher);
+    launcher.lifecycle.gc_grace = Duration::from_secs(30);
+    let processes = launcher.start_nodes(&Default::default());
+    processes[0].node.initialize_cluster(1, None).await.unwrap();
+    create_streams(&processes[0], 0..2).await;
+    wait_until_trimmed(&processes).await;
+    append_and_upload(&processes[0], 0..2, "more").await;
+    wait_until_trimmed(&processes).await;
+    assert_eq!(copy_objects(launcher, 0).await.len(), 3);
+    processes
+}
+
+#[test]
+fn repeat_merge_whose_output_memory_snapshot_deletes() {
+    run_test(async |mut launcher| {
+        let processes = start_cluster_with_merge(&mut launcher).await;
+        let (path, bytes) = copy_objects(&launcher, 0).await.pop_last().unwrap();
+        launcher.object_store.delete(&path).await.unwrap();
+        sleep(Duration::from_secs(50)).await;
+        assert_eq!(processes[0].node.get_cluster_status().await.missing_objects, 0, "the merge is lost");
+        assert_eq!(Vec::from_iter(copy_objects(&launcher, 0).await.into_values()), [bytes]);
+        check_suffixes(&processes[0], 0..2, "more").await;
+    });
+}
+
+/// Expected to fail in its last assertion. See `journal/bugs/memory-snapshot-shares-session.md`.
+#[test]
+#[should_panic(expected = "the erasure's output is lost")]
+fn repeat_erasure_whose_output_memory_snapshot_deletes() {
+    run_test(async |mut launcher| {
+        let processes = start_cluster_with_merge(&mut launcher).await;
+        processes[0].wait_for_router().await.submit_write(build_name(1), Operation::Delete).await.unwrap();
+        sleep(Duration::from_secs(15)).await;
+        let (path, _) = copy_objects(&launcher, 0).await.pop_last().unwrap();
+        launcher.object_store.delete(&path).await.unwrap();
+        sleep(Duration::from_secs(50)).await;
+        let objects = copy_objects(&launcher, 0).await;
+        assert!(objects.keys().all(|other_path| *other_path < path), "erased bytes are uploaded again");
+        let missing_count = processes[0].node.get_cluster_status().await.missing_objects;
+        assert_eq!(missing_count, 0, "the erasure's output is lost");
     });
 }
 

@@ -289,6 +289,8 @@ fn keep_inputs_of_merge_that_running_cluster_has_lost() {
             let (output, _) = objects.pop_last().unwrap();
             if is_output_lost {
                 launcher.object_store.delete(&output).await.unwrap();
+                // With both inputs, the leader would repeat the merge.
+                launcher.object_store.delete(&objects.pop_last().unwrap().0).await.unwrap();
             }
             sleep(Duration::from_secs(25)).await;
             let (last_input, _) = objects.pop_last().unwrap();
