@@ -55,7 +55,7 @@ If the first recovery started from latest directories, a divergent entry was nev
   let L lag and have voted for F, and let the first recovery reach L and S. Either S has that entry, which F has acknowledged, or S has another one, which the recovery has served.
   If S is lost before it uploads anything or contacts L, the disks of F and L and the bucket are equal in both. The first needs fewer faults, so the entry is kept, and the plan counts its group as presumed.
 - **A drill's copy was taken between a voter's vote and the first entry of that term,** and the leader was not copied. If that leader then acknowledges an append before its term's first commit,
-  and no remaining disk has saved a commit of that term, the last row cuts the append. The first recovery has then seen the same terms and logs as a real one. Below cluster version 8, any earlier copy suffices.
+  and no remaining disk has saved a commit of that term, the last row cuts the append. The first recovery has then seen the same terms and logs as a real one. If release 0.3 has run the drill, any earlier copy suffices.
 
 ## Cost and tests
 

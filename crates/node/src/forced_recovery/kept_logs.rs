@@ -6,7 +6,7 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use tailwater_storage::FileFormat;
 use tailwater_tiering::retry_with_limit;
-use tailwater_types::{ClusterVersion, Term};
+use tailwater_types::Term;
 
 use super::record::call_store;
 use super::{RecoveryError, RecoveryRecords};
@@ -14,15 +14,8 @@ use crate::kept_log::{KeptLog, KeptLogs};
 use crate::recovery_plan::{GroupRecovery, Reports};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWKL", version: 2, corruption_message: "it is damaged" };
-/// Has only [`KeptLog::term_ends`], and is written before [`ClusterVersion::RELEASE_0_4_FINAL`].
+/// Has only [`KeptLog::term_ends`]. Only builds before release 0.4 have written it.
 const FORMAT_1: FileFormat = FileFormat { version: 1, ..FORMAT };
-
-fn encode_kept_logs(kept_logs: &KeptLogs, version: ClusterVersion) -> Vec<u8> {
-    if version >= ClusterVersion::RELEASE_0_4_FINAL {
-        return FORMAT.encode(kept_logs);
-    }
-    FORMAT_1.encode(&kept_logs.iter().map(|(group, log)| (group, &log.term_ends)).collect::<Vec<_>>())
-}
 
 fn decode_kept_logs(content: &[u8]) -> Result<KeptLogs, String> {
     let Ok(logs) = FORMAT_1.decode::<Vec<_>>(content) else { return FORMAT.decode(content) };
@@ -56,8 +49,7 @@ impl RecoveryRecords {
             let logs: Vec<_> = logs.collect();
             Some((planned.group, KeptLog::new(&survivor.evidence, planned.committed_index, &logs)))
         };
-        let version = self.node.versions.get_cluster_version();
-        let content = encode_kept_logs(&groups.iter().filter_map(build_log).collect(), version);
+        let content = FORMAT.encode(&groups.iter().filter_map(build_log).collect::<KeptLogs>());
         self.create_object_if_absent(&self.build_kept_logs_path(epoch), content.into()).await
     }
 
@@ -88,24 +80,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn save_last_term_only_from_its_cluster_version_on() {
+    fn decode_last_term_of_each_format() {
         let term_ends = vec![LogPosition { term: Term(2), index: LogIndex(5) }];
-        let logs = KeptLogs::from([(
-            GroupId(7),
-            KeptLog {
-                term_ends: term_ends.clone(),
-                last_term: Term(3),
-                current_replicas: Default::default(),
-            },
-        )]);
-        for (version, expected_term) in
-            [(ClusterVersion::RELEASE_0_4, u64::MAX), (ClusterVersion::RELEASE_0_4_FINAL, 3)]
-        {
-            let log = &decode_kept_logs(&encode_kept_logs(&logs, version)).unwrap()[&GroupId(7)];
+        let log = KeptLog {
+            term_ends: term_ends.clone(),
+            last_term: Term(3),
+            current_replicas: Default::default(),
+        };
+        let content = FORMAT.encode(&KeptLogs::from([(GroupId(7), log)]));
+        let earlier_content =
+            FORMAT_1.encode(&std::collections::BTreeMap::from([(GroupId(7), (&term_ends,))]));
+        for (content, expected_term) in [(earlier_content, u64::MAX), (content, 3)] {
+            let log = &decode_kept_logs(&content).unwrap()[&GroupId(7)];
             assert_eq!((&log.term_ends, log.last_term), (&term_ends, Term(expected_term)));
         }
-        let earlier_content =
-            FORMAT_1.encode(&std::collections::BTreeMap::from([(GroupId(7), (term_ends,))]));
-        assert_eq!(encode_kept_logs(&logs, ClusterVersion::RELEASE_0_4), earlier_content);
     }
 }

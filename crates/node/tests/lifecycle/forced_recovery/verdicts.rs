@@ -329,11 +329,11 @@ fn keep_acknowledged_append_of_original_that_has_replaced_entry_of_drill() {
     }
 }
 
-/// Expected to fail. See `journal/bugs/recovery-after-drill-on-snapshot-cuts-appends.md`.
 #[test]
-#[should_panic(expected = "an acknowledged append is cut")]
-fn keep_acknowledged_append_after_recovered_drill_on_snapshot_at_cluster_version_7() {
-    for has_append in [true, false] {
-        assert_append_of_original_is_kept(Drill::Snapshot { has_append }, ClusterVersion::RELEASE_0_4);
+fn keep_acknowledged_append_after_recovered_drill_on_snapshot_below_cluster_version_8() {
+    for version in [ClusterVersion::STORED_WRITER_TIMEOUT, ClusterVersion::RELEASE_0_4] {
+        for has_append in [true, false] {
+            assert_append_of_original_is_kept(Drill::Snapshot { has_append }, version);
+        }
     }
 }
