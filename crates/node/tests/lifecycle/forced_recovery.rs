@@ -1,6 +1,7 @@
 //! `cluster recover` after the loss of a quorum.
 
 mod corrupt_rows;
+mod disputed_positions;
 mod drill_directories;
 mod evidence;
 mod feeds;

@@ -180,3 +180,29 @@ fn keep_refusing_nodes_of_discarded_recovery_while_survivor_is_paused() {
         }
     });
 }
+
+/// Expected to fail. See `journal/bugs/restored-bucket-reuses-epoch.md`.
+#[test]
+#[should_panic(expected = "an acknowledged stream is lost")]
+fn keep_streams_beside_nodes_of_discarded_recovery_that_start_during_pause_of_survivor() {
+    run_test(async |mut launcher| {
+        let (_, survivor, others, bucket) = recover_backup_twice(&mut launcher, 0).await;
+        // The survivor has already replicated to other runs of these node IDs.
+        let processes = start_other_nodes(&mut launcher, &Default::default());
+        wait_until_replicated(&[&survivor, &processes[0], &processes[1]]).await;
+        drop(processes);
+        let bucket = std::sync::Arc::new(bucket);
+        launcher.node_stores.extend([(2, bucket.clone() as _), (3, bucket as _)]);
+        launcher.add_faults(|faults| faults.paused_nodes.extend([1]));
+        launcher.add_faults(|faults| faults.hung_control_nodes.extend([1]));
+        let _processes = start_other_nodes(&mut launcher, &others);
+        sleep(Duration::from_secs(10)).await;
+        launcher.clear_faults();
+        sleep(Duration::from_secs(20)).await;
+        let router = survivor.wait_for_router().await;
+        for name in (0..STREAM_COUNT).map(build_name) {
+            let result = router.inspect_stream(&name).await;
+            assert_ne!(result, Err(StreamError::NotFound.into()), "an acknowledged stream is lost");
+        }
+    });
+}
