@@ -23,5 +23,9 @@ By reading, a replica that was lost anyway also kept the drill's verdict, becaus
 
 **Cost.** Format 3 of the file `outdated`, from cluster version 9. Below that version, a node that restarts once more before the claim has the old rule. A node with such a verdict lists the positions each second until it has rejoined.
 
+**Below cluster version 9,** no fix was tried. By reading, one is possible although release 0.3 must still read `outdated`: the branches could go into a second file, which that release ignores.
+That file would need the checksum of the first, which release 0.3 can rewrite after a rollback, and an order of the two writes that survives a crash. A verdict that release 0.3 has saved would still name no branch.
+
 **Tests.** In `crates/node/tests/lifecycle/forced_recovery/lost_claims.rs`, `keep_acknowledged_append_after_discarded_drill_beside_position_of_replaced_disk`,
 `keep_acknowledged_append_in_recovery_just_after_drill_is_discarded` and `advise_claim_instead_of_recovery_beside_drill` each fail without their part of the fix. None ran on real processes.
+`keep_acknowledged_append_after_discarded_drill_at_cluster_version_8` is expected to fail.

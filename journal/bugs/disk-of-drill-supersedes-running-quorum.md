@@ -35,8 +35,7 @@ of the store, and then prove nothing. Exempting buckets with an earlier heartbea
 - The node starts while the other voters are down, have no leader, or do not answer in time. `refuse_disk_of_drill_that_starts_before_its_peers` is expected to fail. An ID of the history in each connection was not tried.
 - By reading, there is no proof if the original has since started generations that are at least as high for every node in every group of that disk, as after a reboot of each machine.
 
-A disk that the second fix holds still spreads the drill's cluster map. After a power loss, the original has no coordinator, adopts the drill's addresses, and stays unavailable even once that disk is replaced.
-No logs are mixed. `keep_addresses_beside_held_disk_of_drill_after_power_loss` is expected to fail, and no fix was tried.
+The second fix had two gaps, which are fixed: the held disk [spread the drill's addresses](held-disk-spreads-addresses.md), and [a slow store skipped the check](slow-store-admits-drill-disk.md).
 
 **Tests.** `hold_disk_of_drill_on_other_store_address_that_starts_before_its_peers` fails without the second fix. In one run each on real processes, the disk rejoined with a diverged replica before it, and waited after it.
 `refuse_disk_of_drill_beside_running_quorum` in `crates/node/tests/lifecycle/ownership/forks.rs` fails without the fix. The randomized Raft tests now assert after every step that no disk of

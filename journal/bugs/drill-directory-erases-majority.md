@@ -17,4 +17,8 @@ nodes may start later. The status and `/readyz` name that wait, which the same t
 **What remains.** The directory has no ID if the test ran below cluster version 9. And `cluster resume` lets such a directory start while no original node runs. Raft itself still trusts any later epoch.
 The second case must start, because it [equals the survivor of a real recovery](stale-nodes-refuse-survivor.md) on a bucket that is rolled back. No fix was tried for the first.
 
+By reading, a rollback to release 0.3 does not rule one out. That release cannot read a record with IDs, but the directory's terms have its epoch. A node could refuse an epoch that the bucket and all running peers lack, with no new format.
+That would miss a drill with an epoch that the original has also used, and bring the second case's wrong refusal to every cluster. A node that runs release 0.3 makes no check at all.
+
 **Tests.** `refuse_directory_of_drill_beside_original_majority` and `start_recovered_nodes_on_earlier_bucket_after_resume` in `crates/node/tests/lifecycle/forced_recovery/drill_directories.rs` fail without the fix.
+`refuse_directory_of_drill_at_cluster_version_8` is expected to fail.

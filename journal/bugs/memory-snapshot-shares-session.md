@@ -25,9 +25,15 @@ That costs each node one GET for each heartbeat, and a trim or the discovery of 
 **What remains.** The copy [reuses offsets](undetectable-copies.md). Its deletion loses bytes if the original did not wait, or if the DELETE arrives after both the heartbeat and the lookup, although its check preceded them.
 `keep_upload_that_no_heartbeat_follows_beside_memory_snapshot` shows the deletion itself, and is still expected to fail.
 
-**Merged objects seem unprotected.** An independent tester (a model) deleted fresh objects under load, with a script in place of a resumed snapshot. With merges, streams became unreadable in 2 of 2 runs
-(503 `storage_unavailable`). Without merges, 93 deletions lost no byte, but neither did they before the third fix, so that run does not show its gain. A merged object can have no local copy to upload again. By reading, its sources
-stay in the bucket while it is missing, because `delete_queued_objects` looks for it first. But no repair or read uses them. That cause is not confirmed, and no real snapshot was run. Left to try: a repeated merge of those sources.
+**Fourth fix** (5fdf88ae), for merged objects. An independent tester (a model) deleted fresh objects under load, with a script in place of a resumed snapshot. With merges, streams became unreadable in 2 of 2 runs
+(503 `storage_unavailable`). Without merges, 93 deletions lost no byte, but neither did they before the third fix, so that run does not show its gain. A merged object can have no local copy to upload again. Its inputs
+stay in the delete queue while it is missing, but no repair used them. The leader now merges them again, and commits the result under a new key if its size and footer checksum equal the missing object's.
+
+That costs a HEAD and a GET for each queued object of the group, in a pass that finds a merged object missing. `repeat_merge_whose_output_memory_snapshot_deletes` fails without the fix. In one run each on real processes, with the merges deleted and the nodes restarted, 24 of 24 streams still answered 503 after 40 s before the fix, and were all readable after 5 s with it.
+No real snapshot was run. Two tests of the delete queue now also delete one input, so that their merge stays missing.
+
+**The output of an erasure is not repaired.** Its inputs still have the erased bytes. Without the comparison, the same repair uploaded those again, in `repeat_erasure_whose_output_memory_snapshot_deletes`,
+which is expected to fail. The inputs stay in the bucket. Applying the round's tombstones to them again was not tried. Nor is a merge repaired that another release has encoded differently.
 
 **Why the deletion stays.** Take the snapshot while an upload is uncommitted. In the original, the leader commits it, and the nodes trim its segments. In the copy,
 the leader crashes first, so the object is an orphan, which erasure must delete by its deadline. The copy's memory, disks and bucket equal those of a single cluster

@@ -26,7 +26,13 @@ In the other, the cluster has moved to the snapshots for good, before X. Its new
 The first must keep X, and the second must cut it. The command cuts and exports it.
 
 **A failed attempt.** Without a coordinator, a node used its own last saved heartbeat to discard branches. The expected failure stayed, because the drill deletes that heartbeat. No other of 252 tests of recoveries and ownership changed,
-and none of them has a drill beside a lost majority of the metadata group. By reading it is also unsafe there: a real successor's branch is absent from that heartbeat too, until the successor deletes it.
+and none of them had a drill beside a lost majority of the metadata group. By reading it is also unsafe there: a real successor's branch is absent from that heartbeat too, until the successor deletes it.
+
+**A second failed attempt,** for a lost majority of the metadata group. On seven in-memory nodes, a drill ran beside the original, and then three nodes died. The recovery cut a stream at 8 of 12 acknowledged bytes, and nothing without the drill.
+In the attempt, the command recovered only the metadata group and then failed, so that a coordinator could ask for `cluster claim-bucket` before a second run. The cut stayed: the new coordinator reported itself as the owner, not as contested.
+A recovery can lose the cluster's own heartbeats, so `build_next_history` adopts the branches of all unknown heartbeats of earlier epochs, and with them the drill's positions. The extra run also broke two other tests of recoveries.
+Left to try: an option with which the operator names the discarded copy to `cluster recover`. This case has no proof.
 
 **Test.** `keep_acknowledged_append_after_drill_beside_dead_voter` in `crates/node/tests/lifecycle/forced_recovery/lost_claims.rs` fails without the fix.
 `keep_acknowledged_append_after_drill_that_has_replaced_heartbeat_of_stopped_original` is expected to fail.
+So is `keep_acknowledged_append_after_drill_without_majority_of_metadata_group` in `disputed_positions.rs`.

@@ -24,6 +24,11 @@ A recovery starts above every epoch of which a reachable node has an ID.
 - Either recovery ran below cluster version 9, as on a backup from before the upgrade.
 - The discarded nodes keep running through the restore, or start while they reach neither the restored bucket nor a recovered node, on their own bucket or after `cluster resume`. Connections do not compare the IDs.
 
+**A failed attempt** at the second case. A replica in an epoch above 0 dropped a node's Raft messages until a control request had shown that node to have the same IDs. The discarded nodes started on their own bucket while
+the survivor was paused. It then kept its streams, but only if it had not met those node IDs before. After it had replicated to other disks with them, the streams were lost as before. The result was kept for each node ID, because
+the replica does not know which run has sent a message. The 76 other tests of recoveries passed. The attempt also took a lock for each message of a recovered cluster, and delayed each first contact by up to 200 ms.
+A comparison in the handshake of each connection would have no such gap. It changes that protocol, and was not built. It would not stop the discarded nodes from answering their own clients.
+
 **Tests.** `refuse_nodes_of_discarded_recovery_until_they_have_empty_disks` and `start_no_node_of_discarded_recovery_without_bucket_and_running_peer` in
 `crates/node/tests/lifecycle/forced_recovery/repeated_epochs.rs` fail without the comparison. In the tester's script, nodes 2 and 3 now stop with that error.
-`keep_streams_beside_nodes_of_discarded_recovery_at_cluster_version_8` is expected to fail.
+`keep_streams_beside_nodes_of_discarded_recovery_at_cluster_version_8` and `keep_streams_beside_nodes_of_discarded_recovery_that_start_during_pause_of_survivor` are expected to fail.
