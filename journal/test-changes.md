@@ -1307,7 +1307,41 @@ The verdicts are from an independent tester (a model), who wrote none of these c
 | 838b6560 | `producers.md` | Two more cases in which a cancelled Python producer counts as running | **Weaker,** for an [open bug](bugs/wait-for-hides-cancelled-task.md) with an expected failure. Stronger for closures |
 | 9cf0b93f | `ai-sdk.md` | An approval survives a reload, for 60 s | Stronger |
 | After ebb400ce | `tiering.md`, `upgrades.md`, `ai-sdk.md`, `http-api.md` | Timers do not wait for a node that starts after a clean stop, nor for a paused worker below version 9. A claim can end after eight lost attempts. A large listing page can get 503 | Weaker in their words. Each states a limit of one of these fixes |
-| 1334e1ff, f886f3ca | `tiering.md`, `upgrades.md` | Timers wait for a starting node. In return, only a drained or removed node's clean stop ends their wait, and `await_no_run_that_has_announced_its_stop` now drains its node | Not yet reviewed; by its author: stronger against early timers, and **weaker for lateness** [after a clean stop](bugs/timers-fire-behind-starting-node.md) |
+| 1334e1ff, f886f3ca | `tiering.md`, `upgrades.md` | Timers wait for a starting node. In return, only a drained or removed node's clean stop ends their wait, and `await_no_run_that_has_announced_its_stop` now drains its node | Stronger against early timers, and **weaker for lateness** [after a clean stop](bugs/timers-fire-behind-starting-node.md) |
 
 Three of the changes that 18160b6a made to `guarantees.md` were undone afterwards: the 30 s from the request's last byte, the uses that the cluster can see, and the exception for diverged replicas. Each described an
 open bug, which the README lists. The exceptions for clocks that are set back and for `claim-bucket` remain.
+
+### Verdicts on the last changes before the release
+
+The verdicts are from an independent tester (a model), who wrote none of these changes. They cover ed7b4c5e to 89f51bf6, and rest on the code, unless they mention a run. Tests that were only added are omitted, and so are changes of a call's arguments.
+The simulator's checks, the fault harness, the promise check and the load generator are unchanged in that range, and no script was deleted.
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| af9fbb8b, e47e01ca, 9bc29f14, 035fb0f8, d65e62c4, 1334e1ff, dd76a197, 93509644 | Nine expected failures | They must pass | Stricter. Four also have more cases or assertions |
+| 6d33f6ec | `restart_recovered_nodes_during_store_outage` | The hot retention is an hour instead of zero | A correction of the setup, with the same assertions. The old test read bytes in an outage that the nodes were allowed to trim, and such reads are not promised |
+| f24fa0f1 | `detect_disk_that_has_run_in_copy_of_group` | The drill's disk gets its commit index back before the check | A correction, because the model's disk lacks what the WAL records. **Slightly weaker:** a drill's disk without a recorded commit is [no longer refused](bugs/interrupted-election-counts-as-fork.md), and no expected failure shows that |
+| 1334e1ff | `await_no_run_that_has_announced_its_stop` | The stopping node is drained | The old test required the defect, because the next run gets requests before it can report them. **Weaker for lateness:** after an ordinary clean stop, a timer was required 4 s after its deadline. Now it is required by 26 s, or 5 s after the node's return |
+| a1475210 | The mock of a shared link in `retries.test.js` | It answers each batch item, not only those with `producer-seq` | A correction, because a node answers keep-alives too. The link, the load and the limits are the same |
+| 41d15b04 | `accept_moderate_write_behind_an_uncommitted_largest_append` | This expected failure is now `defer_moderate_write_...`, which requires the leader's refusal | A correction: it prescribed a reverted fix, and a test of the gateway checks the outcome. That test's leader is a mock, so none joins the two. **Items beyond the budget still get 503,** which is no longer a known issue. On real processes, with links of 400 Mbit/s, 10 of 2,270 items got 503 for any cause, against 292 of 2,291 before (one run each) |
+| 6e88ba31, e293811e | The unit test of the long cycle's target | Its input went from 400 writes to 1,200, and back | As strict as at the start. **The old test was right:** 6e88ba31 weakened it to pass, and was [a regression](bugs/resubscriptions-take-write-credit.md) |
+| e293811e | `keep_credit_for_ordinary_load_while_reads_delay_long_cycles`, new in 6e88ba31 | Each tick has 1,000 subscriptions | A correction: its comment had named them, and without them it required that regression. Other reads that slow a tick still lower the credit |
+| 5fdf88ae | `keep_inputs_of_merge_that_running_cluster_has_lost`, `delete_merged_inputs_beside_missing_object_...` | They delete one input besides the merge's output | As strict, for a changed design: the remaining input must still stay. The old input is now repaired, and a new test requires that. None has that repair after a restart |
+| 93509644 | `save_last_term_only_from_its_cluster_version_on` | It is now `decode_last_term_of_each_format` | A correction: it required the format that caused the loss. Both formats must still be decoded |
+| 1211c892 | The golden layouts | `Heartbeat` gains a last field | As strict. The rule for that file allows it |
+| 758c3003 | Three setup functions | Split, or given a cluster version | As strict. The old tests keep their inputs |
+
+`guarantees.md` is unchanged. These changes of other pages promise less than before:
+
+| Commit | Document | Change | Verdict |
+|---|---|---|---|
+| f590a353 | `tiering.md`, `upgrades.md` | Each clean stop and each start delays all timers by up to 25 s, unless the node is drained | **Weaker for lateness:** the bound of 6 s in `guarantees.md` no longer applies in a rolling restart. It is a known issue. Stronger against early timers |
+| f590a353 | `tiering.md` | Timers do not wait for the clients of a node that was not heard for 25 s, or of a drained one that has stopped | Stronger, because both cases are narrower than the former exception for any start after a clean stop. The page omits that 74e8e7b3 renews no wait in a crash loop |
+| a3388794 | `capacity.md` | A node that lacks CPU time limits uncached small cold reads, to as few as 125 a second for each worker | **Weaker, also while appends are healthy.** Three nodes shared two cores with six busy processes, at 12,000 appends and 900 such reads a second. The reads' median was 4.6-5.4 s instead of 42-46 ms, with about 17,000 refusals instead of none. The acknowledgements' p99 was 71-84 ms against 69-78 ms (4650fd8e against e293811e, two runs each) |
+| cb36b3bb | `backups.md` | After a change of the store's address, a node does not start until that store answers | Weaker for availability, to prevent a loss |
+| e47f07c1 | `feeds.md`, `http-api.md` | After a recovery or a restore, an absent name that ends in `/0` to `/63` gets 503 until its group has read the feeds | Weaker for availability, also for names that are no partitions, to prevent a wrong 404 |
+| e47f07c1 | `runbooks.md` | `claim-bucket --accept-loss` also gives up streams that still answer, and a later restore brings them back, even if their names were reused and deleted | **Weaker in its words.** It names a deleted stream that returns, within the exceptions of `guarantees.md` |
+| e47f07c1 | `recovery.md`, `operations.md` | A restore after a recovery can fail, and a leader without the store refuses cold reads for about 20 s | Weaker in their words, and corrections |
+| af9fbb8b | `producers.md` | A read sends no barrier while another task that has passed the producer a value still runs | Slightly weaker, because that read can wait longer. Stronger for that producer, and for `asyncio.wait_for` |
+| ccea7819 | `feeds.md` | A `DELETE` that returns 404 has removed the partitions | Stronger. The page omits that this 404 becomes a 504 while any group is unavailable |
