@@ -2,10 +2,14 @@
 //!
 //! Clients wait for these reads, so they do not follow the spare rate, which falls at any small delay of the commits.
 
+use std::time::Duration;
+
 use super::commit_meter::CommitWindow;
 
 /// Reads a second, for each worker. The minimum takes a tenth of a core, and is five times the peak's history reads.
 const RATE_RANGE: (f64, f64) = (125.0, 100_000.0);
+/// Beside busy processes, long cycles can be a steady state with faster commits, which fewer reads would not shorten.
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(30);
 const INCREASE_FACTOR: f64 = 1.05;
 const DECREASE_FACTOR: f64 = 0.8;
 
@@ -33,7 +37,9 @@ impl ColdReadRate {
         let rate = match window.delay {
             // No append competes with the reads.
             None => 2.0 * self.reads_per_second,
-            Some(_) if window.lacks_cpu_time() => DECREASE_FACTOR * self.reads_per_second.min(used_rate),
+            Some(delay) if window.lacks_cpu_time() && delay.mean > MAX_COMMIT_DELAY => {
+                DECREASE_FACTOR * self.reads_per_second.min(used_rate)
+            }
             Some(_) => INCREASE_FACTOR * self.reads_per_second,
         };
         let worker_count = worker_count.max(1) as f64;
@@ -43,8 +49,6 @@ impl ColdReadRate {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     /// Returns the limit in each window of 30 s, on two workers with unlimited demand. `build_window` gets that limit.
@@ -72,6 +76,13 @@ mod tests {
     #[test]
     fn keep_the_minimum_rate_on_a_saturated_node() {
         assert_eq!(list_rates(|_| build_window(20))[20..], [250; 280]);
+    }
+
+    #[test]
+    fn limit_no_reads_while_long_cycles_commit_in_time() {
+        let window =
+            CommitWindow { cycle_length: Duration::from_millis(20), ..CommitWindow::create(20.0, 2) };
+        assert!(list_rates(|_| window).iter().all(|&rate| rate >= 100_000));
     }
 
     #[test]
