@@ -1,4 +1,4 @@
-# From the repository root: docker build -f deploy/Dockerfile -t tailwater:0.3.0 .
+# From the repository root: docker build -f deploy/Dockerfile -t tailwater:0.4.0 .
 FROM rust:1.95-bookworm AS build
 RUN rustup component add llvm-tools
 WORKDIR /source

@@ -112,7 +112,7 @@ spec:
             matchLabels: { app: tailwater }
       containers:
         - name: tailwater
-          image: tailwater:0.3.0
+          image: tailwater:0.4.0
           args: [server, --config, /etc/tailwater/config/node.toml]
           env:
             - name: POD_NAME
