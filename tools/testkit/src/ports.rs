@@ -10,7 +10,7 @@ const RANGE_COUNT: u16 = 160;
 const PORTS_PER_RANGE: u16 = 64;
 /// The first ports of the clusters in `crates/cli/tests/releases`. An extracted copy asks its saved addresses, and exits
 /// as a duplicate if another test's copy answers there.
-const ARCHIVED_FIRST_PORTS: [u16; 4] = [21_536, 21_728, 24_160, 26_016];
+const ARCHIVED_FIRST_PORTS: [u16; 5] = [21_536, 21_728, 23_520, 24_160, 26_016];
 
 /// Consecutive ports that were free, and that no other `PortRange` has while this one exists.
 #[derive(Debug)]

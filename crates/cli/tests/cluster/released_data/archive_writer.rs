@@ -39,6 +39,23 @@ fn build_append(name: &str, producer: usize, epoch: &str, sequence: usize) -> Re
     Request::new("POST", &format!("stream/{name}"), &headers, &build_text(producer, sequence))
 }
 
+fn build_epoch_claim(prefix: &str, request_id: &str) -> Request {
+    let headers = [
+        ("stream-keep-alive", "true"),
+        ("producer-id", "claimant"),
+        ("producer-epoch", "1"),
+        ("stream-request-id", request_id),
+    ];
+    Request::new("POST", &format!("stream/{prefix}/producers"), &headers, "")
+}
+
+/// A later patch replaces this title, so a repetition that is applied again changes the listing.
+fn build_first_patch(prefix: &str) -> Request {
+    let headers = [PATCH_TYPE, ("stream-request-id", "1")];
+    let body = r#"{"attributes":{"title":"Draft"}}"#;
+    Request::new("PATCH", &format!("stream/{prefix}/{KEYED_NAME}"), &headers, body)
+}
+
 fn write_streams(cluster: &TestCluster, prefix: &str) {
     let write = |method, name, headers: &[_], body| {
         send_write(cluster, method, &format!("stream/{prefix}/{name}"), headers, body);
@@ -50,6 +67,7 @@ fn write_streams(cluster: &TestCluster, prefix: &str) {
         let append = build_append(&format!("{prefix}/producers"), producer, "2", 0);
         assert_eq!(append.send_to_node(cluster, 0).status, 200);
     }
+    assert_eq!(build_epoch_claim(prefix, "1").send_to_node(cluster, 0).status, 204);
     write("PUT", "closed", &[TEXT_TYPE, ("stream-writer-timeout", CENTURY_SECONDS)], "partial ");
     write(
         "POST",
@@ -72,6 +90,7 @@ fn write_streams(cluster: &TestCluster, prefix: &str) {
     send_write(cluster, "POST", &format!("trim/{prefix}/trimmed?offset=6"), &[], "");
 
     write("PUT", KEYED_NAME, &[TEXT_TYPE], "keyed");
+    assert_eq!(build_first_patch(prefix).send_to_node(cluster, 0).status, 204);
     let patch = format!(r#"{{"attributes":{{"title":"Grüße"}},"ttl_seconds":{CENTURY_SECONDS}}}"#);
     send_write(cluster, "PATCH", &format!("stream/{prefix}/{KEYED_NAME}"), &[PATCH_TYPE], &patch);
     let url = cluster.get_stream_url(0, &format!("{prefix}/{KEYED_NAME}?incarnation=true"));
@@ -106,6 +125,11 @@ fn record_streams(transcript: &mut Transcript, cluster: &TestCluster, prefix: &s
         record(build_read(target), status);
     }
     record(Request::new("HEAD", &format!("stream/{prefix}/{KEYED_NAME}?incarnation=true"), &[], ""), 204);
+    record(build_first_patch(prefix), 204);
+    // The other ID is first, so it would get the epoch if the claim were lost.
+    for request_id in ["2", "1"] {
+        record(build_epoch_claim(prefix, request_id), 204);
+    }
     let listing = Request::new("GET", &format!("streams?prefix={prefix}/~/&order=-updated"), &[], "");
     assert!(record(listing, 200).contains("Grüße"));
     for producer in 0..PRODUCER_COUNT {

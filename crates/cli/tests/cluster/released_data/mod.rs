@@ -43,6 +43,16 @@ pub fn is_ungated(path: &Path) -> bool {
     ["0.1.0.tar.gz", "de4f570.tar.gz", "0.2.0.tar.gz"].iter().any(|name| path.ends_with(name))
 }
 
+/// Returns the cluster version at which the archive at `path` runs until an upgrade is finalized.
+fn get_expected_cluster_version(path: &Path) -> u32 {
+    match path.file_name().unwrap().to_str().unwrap() {
+        _ if is_ungated(path) => 3,
+        "0.3.0.tar.gz" => 6,
+        "0.4.0.tar.gz" => 9,
+        name => panic!("no cluster version is listed for the archive {name}"),
+    }
+}
+
 #[track_caller]
 fn assert_same_delimiter(cluster: &TestCluster, path: &Path) {
     let expected_delimiter = if is_ungated(path) { Value::Null } else { "/~/".into() };
@@ -89,7 +99,7 @@ fn open_the_data_of_every_release_again_after_a_crash() {
         cluster.wait_until_ready();
         Transcript::load(&cluster.get_directory().join(CLUSTER_TRANSCRIPT))
             .assert_same_responses(&cluster, 0);
-        assert_eq!(cluster.get_cluster_status(0)["cluster_version"], if is_ungated(&path) { 3 } else { 6 });
+        assert_eq!(cluster.get_cluster_status(0)["cluster_version"], get_expected_cluster_version(&path));
         assert_same_delimiter(&cluster, &path);
     }
 }

@@ -10,9 +10,10 @@ use tailwater_testkit::TestCluster;
 use crate::support::send_with_retries;
 
 /// The response headers that stored state determines.
-const COMPARED_HEADERS: [&str; 11] = [
+const COMPARED_HEADERS: [&str; 12] = [
     "content-type",
     "producer-epoch",
+    "producer-expected-seq",
     "producer-seq",
     "stream-barrier-index",
     "stream-close-reason",
