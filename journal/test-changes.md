@@ -1314,7 +1314,7 @@ open bug, which the README lists. The exceptions for clocks that are set back an
 
 ### Verdicts on the last changes before the release
 
-The verdicts are from an independent tester (a model), who wrote none of these changes. They cover ed7b4c5e to 89f51bf6, and rest on the code, unless they mention a run. Tests that were only added are omitted, and so are changes of a call's arguments.
+The verdicts are from an independent tester (a model), who wrote none of these changes. They cover ed7b4c5e to 0865d268, and rest on the code, unless they mention a run. Tests that were only added are omitted, and so are changes of a call's arguments.
 The simulator's checks, the fault harness, the promise check and the load generator are unchanged in that range, and no script was deleted.
 
 | Commit | Test | Change | Verdict |
@@ -1330,6 +1330,7 @@ The simulator's checks, the fault harness, the promise check and the load genera
 | 5fdf88ae | `keep_inputs_of_merge_that_running_cluster_has_lost`, `delete_merged_inputs_beside_missing_object_...` | They delete one input besides the merge's output | As strict, for a changed design: the remaining input must still stay. The old input is now repaired, and a new test requires that. None has that repair after a restart |
 | 93509644 | `save_last_term_only_from_its_cluster_version_on` | It is now `decode_last_term_of_each_format` | A correction: it required the format that caused the loss. Both formats must still be decoded |
 | 1211c892 | The golden layouts | `Heartbeat` gains a last field | As strict. The rule for that file allows it |
+| 0865d268 | The tests of released data | Each archive has its expected cluster version, and one more header is compared | Stricter. The earlier archives' versions are the same |
 | 758c3003 | Three setup functions | Split, or given a cluster version | As strict. The old tests keep their inputs |
 
 `guarantees.md` is unchanged. These changes of other pages promise less than before:
@@ -1338,7 +1339,7 @@ The simulator's checks, the fault harness, the promise check and the load genera
 |---|---|---|---|
 | f590a353 | `tiering.md`, `upgrades.md` | Each clean stop and each start delays all timers by up to 25 s, unless the node is drained | **Weaker for lateness:** the bound of 6 s in `guarantees.md` no longer applies in a rolling restart. It is a known issue. Stronger against early timers |
 | f590a353 | `tiering.md` | Timers do not wait for the clients of a node that was not heard for 25 s, or of a drained one that has stopped | Stronger, because both cases are narrower than the former exception for any start after a clean stop. The page omits that 74e8e7b3 renews no wait in a crash loop |
-| a3388794 | `capacity.md` | A node that lacks CPU time limits uncached small cold reads, to as few as 125 a second for each worker | **Weaker, also while appends are healthy.** Three nodes shared two cores with six busy processes, at 12,000 appends and 900 such reads a second. The reads' median was 4.6-5.4 s instead of 42-46 ms, with about 17,000 refusals instead of none. The acknowledgements' p99 was 71-84 ms against 69-78 ms (4650fd8e against e293811e, two runs each) |
+| a3388794 | `capacity.md` | A node that lacks CPU time limits uncached small cold reads, to as few as 125 a second for each worker | **Weaker.** At first that also held while appends were healthy. Three nodes shared two cores with six busy processes, at 12,000 appends and 900 such reads a second. The reads' median was 4.6-5.4 s instead of 42-46 ms, with about 17,000 refusals instead of none. The acknowledgements' p99 was 71-84 ms against 69-78 ms (4650fd8e against e293811e, two runs each). With d0a8ce37, which also requires slow commits, one run had 47 ms and no refusal. The other had 655 ms and 3,351 refusals, while its acknowledgements' p99 was 352 ms |
 | cb36b3bb | `backups.md` | After a change of the store's address, a node does not start until that store answers | Weaker for availability, to prevent a loss |
 | e47f07c1 | `feeds.md`, `http-api.md` | After a recovery or a restore, an absent name that ends in `/0` to `/63` gets 503 until its group has read the feeds | Weaker for availability, also for names that are no partitions, to prevent a wrong 404 |
 | e47f07c1 | `runbooks.md` | `claim-bucket --accept-loss` also gives up streams that still answer, and a later restore brings them back, even if their names were reused and deleted | **Weaker in its words.** It names a deleted stream that returns, within the exceptions of `guarantees.md` |
