@@ -9,7 +9,7 @@ use tailwater_segment::Footer;
 use tailwater_streams::list_objects;
 use tailwater_tiering::{DiskMargins, LifecycleConfig, TieringConfig, WriteAccess, format_object_path};
 use tailwater_types::{
-    ClusterId, ObjectDescriptor, OffsetToken, Operation, SegmentId, StreamId, StreamOffset,
+    ClusterId, Expiry, ObjectDescriptor, OffsetToken, Operation, SegmentId, StreamId, StreamOffset,
 };
 
 use crate::node::{GROUP, TestNode, build_append, build_config, build_create};
@@ -139,6 +139,52 @@ async fn release_memory_of_rewrite_before_its_verification() {
     node.shard.verification_delay.set(Duration::from_secs(2));
     node.run_with_checkpoints(9).await;
     assert_eq!(node.get_metrics().erased_objects.get_value(), 24);
+}
+
+/// The scan for due archived streams has all input memory of the rewrites, so the fourth rewrite waits for it. The
+/// fifth borrows upload memory, and cannot commit before the fourth. The revival's verification waits for that commit.
+#[tokio::test(start_paused = true)]
+async fn erase_objects_while_unknown_revival_is_verified() {
+    let mut config = build_compaction_config(Duration::from_secs(1), 100);
+    config.lifecycle.archive_delay = Duration::from_secs(10);
+    let mut node = TestNode::start(1, TieringConfig { upload_budget_bytes: 8 << 10, ..config });
+    node.enable_archive();
+    let create_stream = |name: &str, data: &'static str, lifetime_ms: u64| {
+        let Operation::Create(mut create) = build_create(data.into()) else { unreachable!() };
+        create.expiry = Expiry::At(node.shard.get_time().earliest + lifetime_ms);
+        node.shard.apply_named_operation(name, Operation::Create(create));
+    };
+    create_stream("archived", "text", 120_000);
+    // It expires too soon to be archived.
+    create_stream("deleted", "secret", 60_000);
+    for _ in 0..4 {
+        node.append_bytes(10);
+        node.run_with_checkpoints(4).await;
+    }
+    assert_eq!(node.get_metrics().archived_streams.get_value(), 1);
+
+    node.shard.write_access.set(WriteAccess::Upload);
+    for (sequence, byte_count) in (0..).zip([10 << 10, 10 << 10, 10 << 10, 10]) {
+        node.append_bytes(byte_count);
+        node.shard.apply_named_operation("deleted", build_append("producer", sequence, "secret".into()));
+        node.drain_to_store().await;
+    }
+    node.shard.apply_named_operation("deleted", Operation::Delete);
+    node.drain_to_store().await;
+    node.shard.revival_delay.set(Duration::from_secs(5));
+    let initial_get_count = node.get_metrics().archive_gets.get_value();
+    while node.get_metrics().archive_gets.get_value() == initial_get_count {
+        node.run_for(100).await;
+    }
+    node.store.state.lock().latency = Duration::from_millis(100);
+    node.shard.write_access.set(WriteAccess::Delete);
+    node.run_with_checkpoints(4).await;
+    assert_eq!(node.get_metrics().erased_objects.get_value(), 3, "the fourth rewrite has not waited");
+
+    node.run_with_checkpoints(60).await;
+    assert!(list_stored_names(&node).await.iter().all(|name| name != "deleted"));
+    node.run_with_checkpoints(10).await;
+    assert_eq!(node.get_metrics().expired_streams.get_value(), 1);
 }
 
 /// With more upload memory to borrow, merges would meet the limit without overlapping their stages.

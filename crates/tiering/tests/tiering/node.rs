@@ -35,9 +35,13 @@ pub struct Shard {
     pub commit_delay: Cell<Duration>,
     /// Expiries apply after this delay.
     pub expiry_delay: Cell<Duration>,
+    /// Unless this is zero, revivals apply after this delay and are answered `Unknown`.
+    pub revival_delay: Cell<Duration>,
     /// Each check of the bucket's heartbeat takes this long.
     pub verification_delay: Cell<Duration>,
     pub ignores_checkpoint_requests: Cell<bool>,
+    /// Whether leaders know the service time, which the archiver needs.
+    has_service_time: Cell<bool>,
     /// Whether writes have a condition. Without one, a group keeps the rules of release 0.1.
     has_conditions: bool,
     /// How far the upper time bound is ahead.
@@ -52,7 +56,7 @@ impl Shard {
         (0..self.group_count).map(GroupId)
     }
 
-    fn get_time(&self) -> QuorumTime {
+    pub fn get_time(&self) -> QuorumTime {
         QuorumTime {
             earliest: UnixMillis(1_800_000_000_000) + self.start.elapsed().as_millis() as u64,
             spread_ms: self.clock_error_ms.get(),
@@ -157,9 +161,11 @@ impl TieringHost for Host {
 
     async fn propose(&self, group: GroupId, term: Term, command: Command) -> ProposalResult {
         let is_commit = matches!(command, Command::CommitObject(_) | Command::ReplaceObjects(_));
+        let is_revival = matches!(&command, Command::Archive(command) if matches!(**command, archive::ArchiveCommand::Revive(..)));
         let delay = match command {
             Command::Expire { .. } => self.0.expiry_delay.get(),
             _ if is_commit => self.0.commit_delay.get(),
+            _ if is_revival => self.0.revival_delay.get(),
             _ => Duration::ZERO,
         };
         if !delay.is_zero() {
@@ -172,6 +178,7 @@ impl TieringHost for Host {
             _ if is_commit && take_fault(&mut self.0.lost_reply_count.borrow_mut()) => {
                 ProposalResult::Unknown
             }
+            _ if is_revival && !delay.is_zero() => ProposalResult::Unknown,
             true => ProposalResult::Accepted,
             false => ProposalResult::Rejected,
         }
@@ -194,7 +201,8 @@ impl TieringHost for Host {
     }
 
     async fn read_group_time(&self, _group: GroupId) -> Option<tailwater_streams::GroupTime> {
-        Some(self.get_time().into())
+        let wall = self.get_time();
+        Some(GroupTime { service: self.0.has_service_time.get().then_some(wall.earliest), ..wall.into() })
     }
 
     fn get_peer_retention_ms(&self) -> u64 {
@@ -286,8 +294,10 @@ impl TestNode {
             lost_reply_count: RefCell::new(0),
             commit_delay: Cell::default(),
             expiry_delay: Cell::default(),
+            revival_delay: Cell::default(),
             verification_delay: Cell::default(),
             ignores_checkpoint_requests: Cell::new(false),
+            has_service_time: Cell::new(false),
             has_conditions,
             clock_error_ms: Cell::new(0),
             write_access: Cell::new(WriteAccess::Delete),
@@ -321,6 +331,13 @@ impl TestNode {
         executor: Arc<dyn tailwater_types::BlockingExecutor>,
     ) -> Arc<TieringContext> {
         TieringContext::new(config, ClusterId(1), self.store.clone(), self.shard.replicas.clone(), executor)
+    }
+
+    /// Must precede the first run of the tiering loop.
+    pub fn enable_archive(&self) {
+        self.context.enable_archive(Arc::new(MemoryDisk::default()));
+        self.shard.has_service_time.set(true);
+        self.shard.apply_command(GROUP, Command::ActivateVersion(ClusterVersion::ROW_ARCHIVE));
     }
 
     pub fn get_metrics(&self) -> &TieringMetrics {

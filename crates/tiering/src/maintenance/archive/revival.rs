@@ -104,8 +104,11 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     ) -> Result<()> {
         let Some(first_name) = progress.next_name.clone() else { return Ok(()) };
         let (start_time, is_whole_scan) = (Instant::now(), first_name.is_empty());
-        let scanner = RecordScanner::start(self, &archive.runs, version.run_id, first_name).await;
-        let mut scanner = scanner.skip_lost_tables(progress.lost_keys.clone());
+        let start_scanner = async |name| {
+            let scanner = RecordScanner::start(self, &archive.runs, version.run_id, name).await;
+            scanner.skip_lost_tables(progress.lost_keys.clone())
+        };
+        let mut scanner = start_scanner(first_name).await;
         let batch_length = self.context.config.archive.max_rows_per_entry.div_ceil(ROWS_PER_REVIVAL);
         loop {
             let bounds = progress.due_times;
@@ -118,10 +121,19 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             let later_streams =
                 streams.extract_if(.., |(stream, _)| !stream.get_due_times().is_any_before(limits));
             later_streams.for_each(|(stream, _)| progress.due_times.lower_to(stream.get_due_times()));
+            let mut is_complete = true;
             for batch in streams.chunks(batch_length) {
-                self.revive_streams(batch, version).await?;
+                is_complete &= self.revive_streams(batch, version).await?;
             }
-            progress.next_name = Some(scanner.get_next_name());
+            let next_name = scanner.get_next_name();
+            // A refusal can also mean a transfer of the leadership, after which the stream would be missing from the bounds.
+            if !is_complete {
+                // The verification waits for the commits of rewrites, which can wait for the scanner's memory.
+                drop(scanner);
+                self.verify_revivals(streams).await?;
+                scanner = start_scanner(next_name.clone()).await;
+            }
+            progress.next_name = Some(next_name);
         }
         progress.next_name = None;
         if is_whole_scan {
@@ -131,12 +143,13 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     }
 
     /// Also removes the streams that are already due, which would otherwise wait for a checkpoint and the expiry job.
+    /// Returns whether every revival was accepted.
     async fn revive_streams(
         &self,
         streams: &[(ArchivedStream, Bytes)],
         version: ArchiveVersion,
-    ) -> Result<()> {
-        let permit = self.limits.batches.acquire_slot().await;
+    ) -> Result<bool> {
+        let _permit = self.limits.batches.acquire_slot().await;
         let expiry_limits = self.compute_due_limits(self.read_time().await?, Duration::ZERO);
         let revive_stream = async |(stream, record): &(ArchivedStream, Bytes)| {
             let (name, lookup) =
@@ -152,20 +165,15 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             result
         };
         let results = join_all(streams.iter().map(revive_stream)).await;
-        drop(permit);
-        // A refusal can also mean a transfer of the leadership, after which the stream would be missing from the bounds.
-        let is_complete = results.iter().all(|&result| result == ProposalResult::Accepted);
-        if is_complete { Ok(()) } else { self.verify_revivals(streams).await }
+        Ok(results.iter().all(|&result| result == ProposalResult::Accepted))
     }
 
     /// Fails if any of `streams` is still archived.
-    async fn verify_revivals(&self, streams: &[(ArchivedStream, Bytes)]) -> Result<()> {
+    async fn verify_revivals(&self, streams: Vec<(ArchivedStream, Bytes)>) -> Result<()> {
         self.fence_earlier_uploads().await?;
-        let records: Vec<_> =
-            streams.iter().map(|(stream, record)| (stream.get_name().clone(), record.clone())).collect();
         self.read_view(|view, _| {
-            for (name, record) in records {
-                if ArchivedStream::decode(name, &record)?.is_current(view)? {
+            for (stream, _) in streams {
+                if stream.is_current(view)? {
                     return Err(MaintenanceError::Outdated);
                 }
             }
