@@ -75,8 +75,8 @@ a store that was slow for 30 s and later stalled for 60 s. The others had only a
 **The aim of 50 ms in every second of the drain is missed.** The two changes were not separated: the run for that was overloaded from its start, by other work. Its only violations were deliveries that missed the generator's drain timeout of 5 s.
 The first two rows also had 3,279 and 867 violations, whose kind was not recorded.
 
-The readers that the stall has refused return within half of its length, which multiplies the cold reads by 2.5. With the uploads, that takes the remaining CPU time. Small cold reads do not follow the spare rate, and making them
-do so is the next thing to try. The first two seconds after a stall are always slow, and were not examined.
+The readers that the stall has refused return within half of its length, which multiplies the cold reads by 2.5. With the uploads, that takes the remaining CPU time. Small cold reads had no limit in these runs, and
+[now have one](bugs/stall-backlog-sheds-appends.md). The first two seconds after a stall are always slow, and were not examined.
 
 No test that is expected to fail shows these latencies, which need a benchmark on saturated cores.
 

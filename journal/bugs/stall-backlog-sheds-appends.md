@@ -27,7 +27,7 @@ and history reads, and a stall of 150 s. The figures cover the 100 s after it. T
 | ccea7819 with the changes of 6e88ba31 and the fix | **157 ms, 78 ms** | 0.9 s, 0.6 s | None | About 85 s, 55 s |
 
 **An independent tester (a model)** ran three nodes beside busy processes, with 900-1,500 cached reads a second. The limit delayed those by 1 s at p99 beside healthy appends, and by 7-9 s at the median beside slow ones, without a clear gain.
-Since 4650fd8e, a page that needs no GET bypasses it.
+Since 4650fd8e, a page that needs no GET bypasses it. Since d0a8ce37, the limit falls only while commits also take over 30 ms on average. The table predates both.
 
 **Cost.** On a saturated node, history readers return two to three times later, and new ones wait with them. The limit also applies if another process takes the CPU time. Without long cycles, as with `node.max_batch_delay=0`, nothing changes.
 
