@@ -162,7 +162,7 @@ After a drill has superseded the cluster, the simulated operator runs `cluster r
 earlier epochs, and leaves those groups with fewer voters for a while, but must lose no byte.
 
 The scenarios `slow-link-rebuild`, `slow-link-repair` and `slow-learner` require [a repair to finish](catch-up.md#every-repair-must-finish) while the load and a slow link persist.
-Most seeds of `erasure-backlog` [are expected to fail](bugs/erasure-backlog-outlasts-check.md).
+Most seeds of `erasure-backlog` [are expected to fail](bugs/erasure-backlog-outlasts-check.md), and so are [those of `expiry-overload`](bugs/rejected-expiries-stop-service-clock.md).
 
 The scenario `sole-voter-catch-up` recovers a group whose appends overwrite its log memory during each snapshot transfer. It fails unless the group has all its voters within 15 s, and
 then tolerates a minority's failure. The swarm, too, requires those voters under load before it checks the availability.

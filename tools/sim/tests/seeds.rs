@@ -426,6 +426,16 @@ fn expire_streams_and_empty_the_bucket() {
     assert_seeds_reach("retention", 0..40, &["expired_streams"]);
 }
 
+/// Expected to fail. See journal/bugs/rejected-expiries-stop-service-clock.md.
+#[test]
+#[should_panic(expected = "after 120s")]
+fn expire_streams_whose_entries_exceed_the_log_budget() {
+    for seed in 0..4 {
+        let report = run_seed(find_scenario("expiry-overload").unwrap(), seed);
+        assert_eq!(report.violation.map(|violation| violation.to_string()), None);
+    }
+}
+
 #[test]
 fn restore_cluster_under_faults() {
     assert_seeds_reach("restore", 0..40, &["restored_bytes"]);

@@ -35,6 +35,33 @@ pub(super) async fn run_retention() {
     cluster.spawn_fault(inject_random_faults(cluster.clone()));
     sleep(cluster.settings.fault_duration).await;
     cluster.verify_recovery().await;
+    wait_for_empty_bucket(&cluster).await;
+}
+
+/// Many streams reach their retention together, without faults, and one pass's `Expire` entries exceed the log budget.
+pub(super) async fn run_expiry_overload() {
+    let mut settings = Settings {
+        group_count: 1,
+        max_record_bytes: 16,
+        max_disk_delay: Duration::from_millis(30),
+        max_network_delay: Duration::from_millis(80),
+        ..Settings::create_production_like()
+    };
+    let node = &mut settings.node;
+    node.tuning.budgets = Some(tailwater_node::Budgets { log_bytes: 1000, ..node.get_budgets() });
+    let lifecycle = &mut node.lifecycle;
+    (lifecycle.retention, lifecycle.erasure_deadline) = (Duration::from_secs(5), Duration::from_secs(30));
+    (lifecycle.compaction_interval, lifecycle.gc_interval) =
+        (Duration::from_secs(1), Duration::from_millis(100));
+    let cluster = Cluster::bootstrap(settings).await;
+    (0..64).for_each(|_| drop(cluster.add_stream(Expiry::Retention, true)));
+    cluster.spawn_client(run_appender(Client::new(&cluster)));
+    sleep(Duration::from_secs(10)).await;
+    cluster.verify_recovery().await;
+    wait_for_empty_bucket(&cluster).await;
+}
+
+async fn wait_for_empty_bucket(cluster: &Cluster) {
     wait_until("empty bucket", RECOVERY_TIMEOUT, || {
         let state = cluster.bucket.lock_state();
         let path = state.objects.keys().find(|path| parse_object_path(path).is_some());

@@ -95,6 +95,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "feeds-recovery", run: || forced_recovery::run_recovery_with_feeds().boxed_local() },
     Scenario { name: "feeds-upgrade", run: || upgrade::run_upgrade_to_feeds().boxed_local() },
     Scenario { name: "retention", run: || lifecycle::run_retention().boxed_local() },
+    Scenario { name: "expiry-overload", run: || lifecycle::run_expiry_overload().boxed_local() },
     Scenario { name: "tail-ttl", run: || tail_ttl::run_tail_ttl().boxed_local() },
     Scenario { name: "restore", run: || lifecycle::run_restore().boxed_local() },
     Scenario {
