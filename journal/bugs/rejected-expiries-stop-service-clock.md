@@ -12,7 +12,7 @@ The cluster is healthy and has no clients, but retention removes nothing for min
 
 **Cause.** The job nominates a stream once its retention has passed on the service clock. Since 4ba06035, the leader adds the time for which a write may have waited, which is at least 0.6 s, so the
 first entries are rejected. If one pass's entries exceed the log budget, the next check of the clock finds the worker overloaded, and stops the clock for over 2 s. The next pass comes sooner, and so the clock
-never covers those 0.6 s. In the four seeds, 44-95% of a leader's checks found an overload.
+never covers those 0.6 s. In the four seeds, 56-95% of a leader's checks found an overload.
 
 **Reach.** A real worker's log budget is at least 20 MiB, and a batch has at most 256 entries. Passes are 20 s apart by default. This was not tried on real processes.
 
@@ -22,7 +22,7 @@ never covers those 0.6 s. In the four seeds, 44-95% of a leader's checks found a
 | 4,000 bytes, 64 KiB or 32 MB | 64 | 0 |
 | 32 MB | 2,000 | 0 |
 
-**Wrong guess.** A watermark or a hold of retention seemed to be stuck. The added time was 0.6-0.7 s when the seeds failed, and no hold existed.
+**Wrong guess.** A watermark or a hold of retention seemed to be stuck. The added time was 0.6-0.7 s when the three examined seeds failed, and no hold existed.
 
 No fix was tried, because it was found at the release's code freeze. The job could subtract the leader's addition before it nominates streams, so that its entries are accepted.
 
