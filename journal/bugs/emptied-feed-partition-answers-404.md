@@ -16,3 +16,8 @@ that waited for a delivery or a propagation.
 would have needed no rule for names, but would extend that to every lookup.
 
 **Test.** `find_partitions_at_all_times_while_their_groups_start_empty` in `crates/node/tests/lifecycle/forced_recovery/feeds.rs` fails without the fix. The tester's script passes (2 of 2 runs).
+
+## After a failed restore
+
+**Open.** Another independent tester (a model) corrupted an object of the registry's group, so that its restore failed. No feed existed. 15 s later, a `HEAD` of 40 absent names that end in `/7` got 503 for all of them (one run).
+At e293811e, before the fix, or if another group had failed, 11 of 40 did. So the cost above extends one group's outage to such names in all groups. No fix was tried, for lack of time, and no test shows it.
