@@ -1,8 +1,11 @@
 //! Merging, expiry, erasure and the orphan sweep on real processes.
 
 use std::fs;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tailwater_testkit::{BucketCensus, ClusterOptions, TestCluster, wait_until};
 
@@ -201,18 +204,45 @@ fn fail_restore_that_lacks_an_object_until_the_loss_is_accepted() {
     run_tailwater(&arguments, &[]).expect_success();
 }
 
+/// Returns the address of a proxy for `target`. While `is_silent`, it accepts connections and answers nothing.
+fn start_proxy(target: SocketAddr, is_silent: Arc<AtomicBool>) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let spawn_copy = |source: &TcpStream, destination: &TcpStream| {
+        let (mut source, mut destination) = (source.try_clone().unwrap(), destination.try_clone().unwrap());
+        std::thread::spawn(move || {
+            _ = std::io::copy(&mut source, &mut destination);
+            _ = destination.shutdown(Shutdown::Write);
+        });
+    };
+    std::thread::spawn(move || {
+        let mut silent_connections = Vec::new();
+        for client in listener.incoming().flatten() {
+            if is_silent.load(Ordering::Relaxed) {
+                silent_connections.push(client);
+            } else if let Ok(server) = TcpStream::connect(target) {
+                spawn_copy(&client, &server);
+                spawn_copy(&server, &client);
+            }
+        }
+    });
+    address
+}
+
 #[test]
 fn move_leaders_off_a_node_that_alone_cannot_reach_the_store() {
     let mut cluster = start_cluster(build_tiering_options());
-    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    cluster.add_node_setting(
-        0,
-        "object_store.endpoint",
-        &format!("http://{}", silent_listener.local_addr().unwrap()),
-    );
-    cluster.kill_node(0);
-    cluster.restart_node(0);
-    cluster.wait_until_ready();
+    let is_silent = Arc::new(AtomicBool::new(false));
+    let store_address = cluster.get_store_url().trim_start_matches("http://").parse().unwrap();
+    let proxy_address = start_proxy(store_address, is_silent.clone());
+    cluster.add_node_setting(0, "object_store.endpoint", &format!("http://{proxy_address}"));
+    // A node starts at a new endpoint only once that has answered.
+    for is_cut_off in [false, true] {
+        cluster.kill_node(0);
+        is_silent.store(is_cut_off, Ordering::Relaxed);
+        cluster.restart_node(0);
+        cluster.wait_until_ready();
+    }
     wait_until("the node reports that it is cut off", || {
         cluster.read_node_log(0).contains("is_cut_off=true")
     });
