@@ -9,4 +9,5 @@ although all flushed objects are in the delete queue (4 of 4 runs). With 8 round
 
 **Fix.** None was tried, for lack of time.
 
-**Test.** None.
+**Test.** `repeat_chain_of_missing_merges` in `crates/node/tests/lifecycle/ownership/memory_snapshots.rs` is expected to fail. It passes if only the chain's last output, of 480 KB, is deleted.
+With smaller appends, a chain of the same 16 rounds that ended in 101 KB was repaired. So the trigger may be an object of several blocks of 256 KiB, and not the chain's length.

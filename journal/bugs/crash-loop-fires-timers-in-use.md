@@ -10,4 +10,4 @@ At 6e88ba31, before [74e8e7b3](restarted-node-holds-no-timer.md), 6 of 12 closed
 
 **Fix.** None was tried, for lack of time. Renewing the hold in each run is what [stopped the timers](crash-loop-stops-timers.md) before 74e8e7b3.
 
-**Test.** None.
+**Test.** `await_clients_of_a_crash_loop_with_short_runs` in `crates/replication/tests/scenarios/timers.rs` is expected to fail. It passes with runs of 7 s.

@@ -10,4 +10,5 @@ Runs of 4.6, 6 and 9 s pass, and so does release 0.3 with runs of 4.15 s.
 
 **Fix.** None was tried, for lack of time.
 
-**Test.** None.
+**Test.** `fire_timer_beside_a_crashing_leader_whose_runs_just_exceed_the_restart_grace_period` in `crates/replication/tests/scenarios/timers.rs` is expected to fail. The node gets the leadership
+100 ms before each crash, and a timer of 5 s outlasts 50 runs of 4.1 s. With runs of 3.5 or 4.6 s, it fires.

@@ -730,6 +730,75 @@ fn fire_timer_on_time_beside_a_long_crash_loop() {
     assert!(has_fired(&mut cluster, Timer::WriterTimeout));
 }
 
+/// Node 3 repeatedly runs for `run_seconds`, in which a client appends, and is then down for 6 s.
+fn assert_crash_loop_holds_timer(run_seconds: u64) {
+    let mut cluster = TestCluster::create();
+    cluster.call_node(1, build_write(Operation::Delete));
+    cluster.create_stream(Expiry::Retention, Some(3));
+    for run_index in 0..6 {
+        cluster.activate_newest_version();
+        for second in 0..run_seconds {
+            cluster.advance_time(Duration::from_secs(1));
+            cluster.append_bytes(1, run_index * run_seconds + second, 1);
+        }
+        cluster.isolate_node(3);
+        cluster.advance_time(Duration::from_secs(6));
+        assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "the timer has fired after run {run_index}");
+        cluster.restart_node(3);
+        cluster.heal_network();
+    }
+}
+
+#[test]
+fn await_clients_of_a_crash_loop_with_long_runs() {
+    assert_crash_loop_holds_timer(7);
+}
+
+/// Expected to fail. See journal/bugs/crash-loop-fires-timers-in-use.md.
+#[test]
+#[should_panic(expected = "the timer has fired")]
+fn await_clients_of_a_crash_loop_with_short_runs() {
+    assert_crash_loop_holds_timer(2);
+}
+
+/// Node 3 is repeatedly down for 2 s, runs for `run_duration_ms`, and gets the leadership just before each crash.
+fn assert_timer_fires_beside_crashing_leader(run_duration_ms: u64) {
+    let mut cluster = TestCluster::create();
+    cluster.call_node(1, build_write(Operation::Delete));
+    cluster.create_stream(Expiry::Retention, Some(5));
+    cluster.activate_newest_version();
+    cluster.advance_time(Duration::from_secs(1));
+    for _ in 0..50 {
+        cluster.isolate_node(3);
+        cluster.advance_time(Duration::from_secs(2));
+        cluster.restart_node(3);
+        cluster.heal_network();
+        cluster.activate_newest_version();
+        cluster.advance_time(Duration::from_millis(run_duration_ms - 100));
+        let condition = NodeCondition { fitness: tailwater_types::Fitness::Unfit, ..Default::default() };
+        [1, 2].into_iter().for_each(|id| cluster[id].shard.set_condition(condition));
+        cluster.advance_time(Duration::from_millis(100));
+        [1, 2].into_iter().for_each(|id| cluster[id].shard.set_condition(NodeCondition::default()));
+        assert_eq!(cluster.find_leader(&[3]), Some(3));
+        if has_fired(&mut cluster, Timer::WriterTimeout) {
+            return;
+        }
+    }
+    panic!("the timer has stopped with run_duration_ms={run_duration_ms}");
+}
+
+#[test]
+fn fire_timer_beside_a_crashing_leader() {
+    [3_500, 4_600].into_iter().for_each(assert_timer_fires_beside_crashing_leader);
+}
+
+/// Expected to fail. See journal/bugs/crash-loop-stops-timers.md.
+#[test]
+#[should_panic(expected = "the timer has stopped")]
+fn fire_timer_beside_a_crashing_leader_whose_runs_just_exceed_the_restart_grace_period() {
+    assert_timer_fires_beside_crashing_leader(4_100);
+}
+
 /// Expected to fail. See journal/bugs/new-run-ignores-paused-drained-node.md.
 #[test]
 #[should_panic(expected = "the timer has fired")]

@@ -16,6 +16,7 @@ use super::rollback::{list_paths, replace_bucket};
 use super::undetected::append_text;
 use super::{STREAM_COUNT, wait_for_ownership};
 use crate::cluster::{Launcher, Process, run_test, wait_until};
+use crate::failover::build_append;
 use crate::restore::{copy_objects, enable_frequent_erasure};
 use crate::restore_branches::{append_and_upload, check_suffixes};
 use crate::store_binding::{connect_faulty_store, wait_until_trimmed};
@@ -164,6 +165,56 @@ fn repeat_erasure_whose_output_memory_snapshot_deletes() {
         let missing_count = processes[0].node.get_cluster_status().await.missing_objects;
         assert_eq!(missing_count, 0, "the erasure's output is lost");
     });
+}
+
+/// Deletes the largest object of a chain of merges, and with `deletes_intermediate_merges` all other merged ones.
+fn assert_merge_chain_is_repaired(deletes_intermediate_merges: bool) {
+    run_test(async |mut launcher| {
+        enable_frequent_erasure(&mut launcher);
+        launcher.lifecycle.gc_grace = Duration::from_secs(600);
+        let processes = launcher.start_nodes(&Default::default());
+        processes[0].node.initialize_cluster(1, None).await.unwrap();
+        create_streams(&processes[0], 0..2).await;
+        wait_until_trimmed(&processes).await;
+        let (router, mut merged_objects) = (processes[0].wait_for_router().await, Vec::new());
+        let mut random_state = 1u64;
+        let mut generate_byte = || {
+            random_state = random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (random_state >> 56) as u8
+        };
+        for _ in 0..16 {
+            let previous_count = copy_objects(&launcher, 0).await.len();
+            for name in (0..2).map(build_name) {
+                let data: Vec<u8> = (0..20_000).map(|_| generate_byte()).collect();
+                router.submit_write(name, build_append(data)).await.unwrap();
+            }
+            sleep(Duration::from_secs(4)).await;
+            // The first new object is the flushed one.
+            merged_objects.extend(copy_objects(&launcher, 0).await.into_iter().skip(previous_count + 1));
+        }
+        merged_objects.sort_by_key(|(_, bytes)| std::cmp::Reverse(bytes.len()));
+        merged_objects.truncate(if deletes_intermediate_merges { usize::MAX } else { 1 });
+        for (path, _) in merged_objects {
+            launcher.object_store.delete(&path).await.unwrap();
+        }
+        let (name, start) = (build_name(0), ReadStart::Beginning);
+        let request = ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
+        assert!(router.submit_read(request.clone()).await.is_err(), "the read needs no deleted object");
+        sleep(Duration::from_secs(30)).await;
+        router.submit_read(request).await.expect("the merge stays missing").unwrap();
+    });
+}
+
+#[test]
+fn repeat_last_merge_of_a_chain() {
+    assert_merge_chain_is_repaired(false);
+}
+
+/// Expected to fail. See `journal/bugs/chain-of-missing-merges-stays-missing.md`.
+#[test]
+#[should_panic(expected = "the merge stays missing")]
+fn repeat_chain_of_missing_merges() {
+    assert_merge_chain_is_repaired(true);
 }
 
 #[test]
