@@ -145,3 +145,29 @@ to the path of an append. It lacks the later probes for retention (4ba06035). Th
 | | 11ca547c | 242, 281, 284 | 1,876, 68, 111 | 10,748, 3,523, 7,012 | 23.8, 20.9, 20.6 |
 
 No difference exceeds the spread of the runs. The last two scenarios were at this machine's capacity, and three of their twelve runs ended with unacknowledged writes, two of them with 11ca547c. None had a violation.
+
+## The release
+
+d0a8ce37 alternated three times with 61ca79ea, by the [method above](#after-the-later-fixes). It lacks only a fix of the archive (d48d01ac). The CPUs waited 0.6, 24 and 30 s for the host in release 0.3's runs of 150 s, and 37, 32 and 18 s in the others.
+
+| Scenario | Figure | 61ca79ea | d0a8ce37 | Ratio of medians |
+|---|---|---|---|---|
+| `chat-2000` | p99 (ms) | 1.7, 1.8, 1.8 | 1.9, 3.8, 2.2 | **1.22** |
+| | CPU (µs) | 801, 817, 827 | 881, 909, 878 | 1.08 |
+| `http1-30000` | p99 (ms) | 10.7, 8.4, 10.3 | 8.7, 8.2, 8.3 | 0.81 |
+| | CPU (µs) | 112, 113, 118 | 126, 110, 112 | 0.99 |
+| `chat-100000` | p99 (ms) | 13.1, 15.9, 16.5 | 14.2, 12.5, 16.9 | 0.89 |
+| | CPU (µs) | 40.7, 45.0, 47.3 | 43.2, 43.3, 46.2 | 0.96 |
+| `routed-100000` | p50 (ms) | 4.7, 5.9, 4.7 | 5.2, 4.9, 5.2 | **1.11** |
+| | p99 (ms) | 8.6, 11.8, 7.8 | 11.1, 9.9, 11.6 | **1.29** |
+| | CPU (µs) | 37.6, 44.9, 38.2 | 43.4, 42.0, 42.2 | 1.10 |
+| `routed-340000` | Stored (thousands/s) | 267, 178, 246 | 187, 224, 164 | **0.76** |
+| | Peak resident MiB | 545, 521, 531 | 535, 553, 525 | 1.01 |
+| `viral-20000` | The viral stream's p99 (ms) | 30.2, 24.8, 25.9 | 38.1, 32.1, 26.6 | **1.24** |
+| | The chat's p99 (ms) | 13.0, 12.7, 13.1 | 22.1, 14.5, 13.0 | **1.12** |
+| `kill-30000` | Longest write pause (ms) | 539, 62, 51 | 59, 45, 39 | 0.73 |
+| | p99 (ms) | 8.5, 9.3, 10.7 | 11.6, 11.6, 9.3 | **1.25** |
+| `pause-30000` | Longest write pause (ms) | 778, 771, 775 | 763, 779, 760 | 0.98 |
+| `idle` | Cores for each node | 0.059, 0.057, 0.066 | 0.056, 0.065, 0.068 | 1.10 |
+
+Five scenarios **miss the 10%** in a median. Only the ranges of `chat-2000` do not overlap. The host disturbed all runs but one, so these runs neither show nor rule out the other differences. The only violations were `late_delivery` in the overload, in both versions.
