@@ -1,6 +1,6 @@
 # A second check of the promises
 
-The latest results are under [Release 0.3](#release-03). The sections before it describe the first check.
+The latest results are under [Release 0.4](#release-04). The sections before [Release 0.3](#release-03) describe the first check.
 
 ## Problem
 
@@ -222,6 +222,48 @@ last operations, also two of five without any corruption. Wherever the export wa
 
 Six of these runs are excluded. One stopped a second node while a corrupt block was still undetected, so its groups waited. In five, the tester's own time limit sent SIGTERM to the processes.
 No variant moved a node's directory or ran several drills, so these runs do not contradict the loss in `cluster recover` that the simulator's seed 12024039 shows at 3726fb31.
+
+## Release 0.4
+
+An independent tester (a model), who wrote none of the code, repeated the check on a release build of d48d01ac. **All ten runs passed, with 2,073,900 recorded operations and 183 faults.**
+No run on that commit was repeated or aborted. Each had two or three cores of a shared 32-core machine, with a load average of 37 to 67 at its end.
+
+*Full* is `tests/promises/run.py` without `--short`. *Extended* has the same workload and checks of the history, but no bursts, erasure or falsified history. Each of its nodes has a network namespace and an ext4 image,
+so a power loss discards unsynced writes. It adds clients for renewed timers, idle tails, fork storms, mass deletions, `If-Match`, `Stream-Seq`, fences, reads from `now` and expiring tokens.
+That wrapper needs root, and is not in the repository. Every run sets `tiering.archive_delay=1s`, and most faults coincide with a slow, failing or stalled store.
+
+| Seed | Check | Setup and faults | Operations | Faults |
+|---|---|---|---|---|
+| 201 | Full | Uncached archive. Includes the bursts | 189,095 | 18 |
+| 202 | Full | Tokens and TLS, six nodes in three zones | 167,606 | 19 |
+| 203 | Full | Tokens and TLS, uncached archive. An upgrade from 0.3, a rollback and a finalization | 414,300 | 41 |
+| 204 | Extended | Five replicas, tokens and TLS. Cuts, packet loss, power losses, hung, full, wiped and old disks, renewed keys | 182,485 | 19 |
+| 205 | Extended | Tokens and TLS. The same upgrade, then a cut, a power loss and a stall | 157,706 | 25 |
+| 206 | Extended | 120 clients of timers, with tokens and TLS. A pause and an isolation of 21 s, one-way cuts, restarts during cuts | 64,183 | 10 |
+| 207 | Extended | Uncached archive. Stalls or outages of the store for 35 s, repeated power losses, full disks, an overload with timeouts of 100 ms | 239,552 | 8 |
+| 208 | Extended | One stall of ten minutes, with 21 kills or pauses during it. The hot budget of 128 MiB filled, and no node exceeded 270 MiB | 241,563 | 1 |
+| 209 | Extended | One wall clock wrong by 30 s to 100 days, corrupt WALs and hot files, a node that runs twice, a SIGTERM beside a dead voter | 179,168 | 12 |
+| 210 | Extended | Five replicas and the upgrade, without the clients of renewed timers. Then two wrong clocks, two corrupt disks, a SIGTERM beside two dead voters | 238,242 | 30 |
+
+No node exceeded 394 MiB of its 512 MiB. Without faults, timers were at most 1.2 s late. In seed 206, where faults followed each other within seconds, **a writer timeout was 69 s late**.
+Timers may [pause](../docs/tiering.md#retention) in such faults, so no check bounds that delay.
+
+**Can the checks fail?** Each full run detected all its 43 or 44 falsified operations. For the added clients, 28 errors were planted in requests or responses, and all were detected at d48d01ac, beside a control without a violation.
+At first one was missed in two runs: fast refusals used up a timer's attempts before it fired. That client now retries for 70 s.
+
+| Preparatory runs | Result |
+|---|---|
+| 4650fd8e: seeds 101-103 and 105-107, with 1,161,563 operations | Passed |
+| 4650fd8e: seed 104, an upgrade with 248,950 operations | **Failed two checks.** One TTL of 3 s fired in a pause before the finalization, which fits [a known bug](bugs/pauses-stop-timers-before-finalization.md). And 57 reads from `now` failed. The eight that were printed got 400 from nodes of release 0.3, as 90492faf has fixed. Since then, the check sends `before=now` only to upgraded nodes |
+| 2ff0a6f6: seed 108, the stall of ten minutes | Aborted unchecked after three minutes, when the final build was ready |
+
+**Not checked:**
+
+- The client libraries and connectors, HTTP/2, and the protocol's conformance tests.
+- `cluster recover`, `restore`, `trust-disk`, `resume` and `claim-bucket`, backups, drills and lost objects. Most known losses of data need those.
+- The brief's scale: its peak, 50,000 readers of one stream, a backlog of 120 MB/s or one beyond the memory, and all latencies.
+- Faulty memory, a majority of wrong clocks, network delay, and data of releases 0.1 and 0.2. Corrupt rows were injected only at 4650fd8e.
+- `streams.retention`, a feed's overflow, erasure beyond one deleted stream in each full run, and token scopes beyond a wrong prefix.
 
 ## Rules in detail
 

@@ -1332,6 +1332,7 @@ The simulator's checks, the fault harness, the promise check and the load genera
 | 1211c892 | The golden layouts | `Heartbeat` gains a last field | As strict. The rule for that file allows it |
 | 0865d268 | The tests of released data | Each archive has its expected cluster version, and one more header is compared | Stricter. The earlier archives' versions are the same |
 | 758c3003 | Three setup functions | Split, or given a cluster version | As strict. The old tests keep their inputs |
+| 5e603eb0, checked by another independent tester (a model) | `move_leaders_off_a_node_that_alone_cannot_reach_the_store` | The node first starts behind a working proxy, which is silent at its next start. Before, it started at a new, silent endpoint | As strict, for a changed design: the node still starts without the store, and the assertions and timeouts are the same. The old setup required the start that dd76a197 forbids, which is **weaker for availability** (below). On real processes, that setup became ready at 4650fd8e, and not within 30 s at d48d01ac (one run each). The new test was only read |
 
 `guarantees.md` is unchanged. These changes of other pages promise less than before:
 
