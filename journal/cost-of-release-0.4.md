@@ -171,3 +171,12 @@ d0a8ce37 alternated three times with 61ca79ea, by the [method above](#after-the-
 | `idle` | Cores for each node | 0.059, 0.057, 0.066 | 0.056, 0.065, 0.068 | 1.10 |
 
 Five scenarios **miss the 10%** in a median. Only the ranges of `chat-2000` do not overlap. The host disturbed all runs but one, so these runs neither show nor rule out the other differences. The only violations were `late_delivery` in the overload, in both versions.
+
+The released code (b6390e48) alternated three times with 5e9ff2e, by [that method](#beside-the-first-version), on another machine. Its CPUs waited at most 0.2 s for the host in each run. No run had a violation or a retry.
+
+| Scenario | Version | p50 (ms) | p99 (ms) | CPU (µs) |
+|---|---|---|---|---|
+| `chat-30000` | First | 1.5, 1.7, 1.8 | 7.7, 5.5, 5.9 | 151, 156, 158 |
+| | b6390e48 | 5.1, 5.1, 5.2 | 8.6, 8.6, 8.7 | 95, 97, 100 |
+| `chat-100000` | First | 32, 29, 30 | 672, 457, 365 | 57.5, 57.7, 57.6 |
+| | b6390e48 | 6.4, 6.2, 6.5 | 12.8, 11.4, 14.1 | 44.2, 42.3, 44.1 |

@@ -118,4 +118,4 @@ One cell of nine had the load that it has among 96 machines, 37,500 appends/s, w
 
 ## Not run
 
-The 30 minutes with faults, the 96 machines, every stream active, and twice the peak on all 48. One cell of a prototype [carried twice its share](peer-turns.md#one-worker-for-replication-one-for-clients).
+The [30 minutes with faults](peak-with-faults-of-release-0.4.md) ran later. These did not: the 96 machines, every stream active, and twice the peak on all 48. One cell of a prototype [carried twice its share](peer-turns.md#one-worker-for-replication-one-for-clients).

@@ -2,7 +2,7 @@
 
 ## Questions for several machines
 
-The 30 minutes with faults have [never passed](peak-with-faults.md), and have not run since release 0.3. One machine carries a sixteenth of the load, and has neither the cost of packets nor separate disks and links.
+The 30 minutes with faults had [never passed](peak-with-faults.md), and had not run since release 0.3. One machine carries a sixteenth of the load, and has neither the cost of packets nor separate disks and links.
 
 1. Does `tailwater bench` pass with its default `--drain-timeout`, now that whole zones restart one after the other? Is the whole run's p99 within 100 ms?
 2. Is every acknowledged byte still there afterwards?

@@ -27,8 +27,11 @@ and history reads, and a stall of 150 s. The figures cover the 100 s after it. T
 | ccea7819 with the changes of 6e88ba31 and the fix | **157 ms, 78 ms** | 0.9 s, 0.6 s | None | About 85 s, 55 s |
 
 **An independent tester (a model)** ran three nodes beside busy processes, with 900-1,500 cached reads a second. The limit delayed those by 1 s at p99 beside healthy appends, and by 7-9 s at the median beside slow ones, without a clear gain.
-Since 4650fd8e, a page that needs no GET bypasses it. Since d0a8ce37, the limit falls only while commits also take over 30 ms on average. The table predates both.
+Since 4650fd8e, a page that needs no GET bypasses it. Uncached reads then still took 5 s beside healthy appends, because long cycles were those nodes' steady state. Since d0a8ce37, the limit falls only while commits also take over 30 ms on average.
+In two runs with that rule, the reads' median was 47 ms and 655 ms, the second beside slow appends. None of the tester's runs showed a gain for the appends.
 
-**Cost.** On a saturated node, history readers return two to three times later, and new ones wait with them. The limit also applies if another process takes the CPU time. Without long cycles, as with `node.max_batch_delay=0`, nothing changes.
+The table predates both changes. With them, the [next peak](../peak-with-faults-of-release-0.4.md#results) had a p99 of 340 ms in that phase, and 2.7 s in its worst second.
 
-**Tests.** `start_small_cold_reads_at_the_current_rate` and `delay_no_cached_reads_for_the_rate_of_small_cold_reads` in `crates/tiering`, and `upload_at_the_minimum_rate_while_the_workers_lack_cpu_time` in `crates/node` fail without their fixes. `health/cold_read_rate.rs` tests the controller.
+**Cost.** On a saturated node, history readers return two to three times later, and new ones wait with them. The limit also applies if another process takes the CPU time, or if a slow disk delays the commits of a busy node. Without long cycles, as with `node.max_batch_delay=0`, nothing changes.
+
+**Tests.** `start_small_cold_reads_at_the_current_rate` and `delay_no_cached_reads_for_the_rate_of_small_cold_reads` in `crates/tiering`, and `upload_at_the_minimum_rate_while_the_workers_lack_cpu_time` in `crates/node` fail without their fixes. `health/cold_read_rate.rs` tests the controller, and its `limit_no_reads_while_long_cycles_commit_in_time` fails without the last rule.
