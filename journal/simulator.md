@@ -79,6 +79,17 @@ For release 0.3, at least 10,000 new swarm seeds ran on c6ba2d10 with three fail
 was [a loss](bugs/recovery-cuts-append-beside-two-lost-claims.md), which b9321307 fixes. The three on c6ba2d10 are fixed too, and the [others](../README.md#known-issues) are delays and one outage.
 At least 25,000 further seeds ran on b9321307. One failed, 12041432, with stored reads that stayed refused.
 
+For release 0.4, the aim was 100,000 new seeds on the final server code, d48d01ac. The time left on a shared machine allowed 31,039. Each seed ran in one of 71 scenarios:
+
+| Commit | First seed | Seeds | `swarm` | Failures |
+|---|---|---|---|---|
+| 93367301 | 90000000 | 14,069 | 7,901 | One [deadlock](bugs/revival-deadlocks-with-erasure.md), which d48d01ac fixes, four [stalls of retention](bugs/rejected-expiries-stop-service-clock.md), and four [slow restores](bugs/sequential-restore-outlasts-check.md) |
+| d48d01ac | 91000000 | 31,039 | 21,476 | Two such stalls, among 465 seeds of `archive-retention`. No `swarm` seed failed |
+
+In each run, one more seed failed as expected, after `undetectable-copy` had started its copy (90013478 and 91017060). No other seed found a loss, a wrong answer or a panic.
+The second run had 792 seeds of `file-copies`, 527 of `forced-recovery`, 457 of `archive-recovery`, 299 of `tail-ttl`, 256 of `archive-feeds` and 162 of `finite-disks`. The slowest scenarios got one seed each.
+Those with 192 or 1,000 nodes did not run, nor did `erasure-backlog` and `sequential-restore`, which are expected to fail.
+
 Each large run has found two or three new causes, so a clean run does not show that none is left.
 
 ## Large messages, and forks without an offset

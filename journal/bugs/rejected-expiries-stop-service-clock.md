@@ -1,12 +1,14 @@
 # Rejected expiries keep the service clock stopped
 
-**Status: open,** a delay only, and seen only with the simulator's log budgets of about a kilobyte. **Found by** the simulator, in 4 of 14,069 seeds at 93367301:
+**Status: open.** It loses nothing, and was seen only with the simulator's log budgets of about a kilobyte. **Found by** the simulator, in 4 of 14,069 seeds at 93367301:
 
 | Seed | Result with a longer limit |
 |---|---|
 | 90009756 of `swarm` | Passes after 537 s. It also fails at ed7b4c5e |
 | 90009369 of `archive-retention` | Passes after 324 s |
 | 90013277 of `archive-retention`, and 90010224 of `retention` | Not run |
+
+At d48d01ac, 2 of 31,039 seeds failed, 91004344 and 91014243 of `archive-retention`. Both also fail at ed7b4c5e. At 93367301, both still failed with a limit of 1,200 s, so the stall may not end by itself.
 
 The cluster is healthy and has no clients, but retention removes nothing for minutes. Each pass of the expiry job proposes the same streams, and each `Expire` is committed and rejected: 38,688 times in seed 90009369.
 
