@@ -172,6 +172,9 @@ d0a8ce37 alternated three times with 61ca79ea, by the [method above](#after-the-
 
 Five scenarios **miss the 10%** in a median. Only the ranges of `chat-2000` do not overlap. The host disturbed all runs but one, so these runs neither show nor rule out the other differences. The only violations were `late_delivery` in the overload, in both versions.
 
+Five more pairs of `routed-340000` ran on a quiet machine, with the released code (260ba921). 61ca79ea stored 240, 247, 260, 271 and 236 thousand appends a second, and the release 238, 218, 255, 221 and 228.
+That is 7% less in the median, and less in every pair, so a cost of about that size is probably real. Its cause was not examined.
+
 The released code (b6390e48) alternated three times with 5e9ff2e, by [that method](#beside-the-first-version), on another machine. Its CPUs waited at most 0.2 s for the host in each run. No run had a violation or a retry.
 
 | Scenario | Version | p50 (ms) | p99 (ms) | CPU (µs) |
