@@ -31,7 +31,7 @@ fn count_bytes(request: &Request) -> usize {
         Request::Write(command) => {
             REQUEST_OVERHEAD_BYTES + command.operation.count_variable_bytes(&command.name)
         }
-        Request::Read(_) | Request::Query(_) => REQUEST_OVERHEAD_BYTES,
+        Request::Read(_) | Request::ReplicaRead(_) | Request::Query(_) => REQUEST_OVERHEAD_BYTES,
     }
 }
 

@@ -224,7 +224,7 @@ impl Shard {
             }
             Request::Write(command) => self.admit_write(id, requester, command),
             Request::Query(query) => group.handle_query(requester, query, request_context, &mut self.context),
-            Request::Read(request) => {
+            Request::Read(request) | Request::ReplicaRead(request) => {
                 self.context.admission.count_read(request.subscribes);
                 group.handle_read(requester, request, request_context, &mut self.context)
             }

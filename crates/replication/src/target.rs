@@ -54,7 +54,7 @@ impl Group {
     pub(crate) fn add_load(&mut self, request: &Request) {
         self.target.load_count += match request {
             Request::Write(command) => 1 + (command.operation.get_byte_count() / BYTES_PER_LOAD_UNIT) as u64,
-            Request::Read(_) | Request::Query(_) => 1,
+            Request::Read(_) | Request::ReplicaRead(_) | Request::Query(_) => 1,
         };
     }
 

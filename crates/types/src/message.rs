@@ -19,7 +19,7 @@ use crate::{
     WorkerSet,
 };
 
-/// A router's request to a group's leader.
+/// A router's request to a group's leader, or to one of its replicas.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Changes a stream.
@@ -28,6 +28,9 @@ pub enum Request {
     Read(ReadRequest),
     /// Reads the group's metadata.
     Query(Box<Query>),
+    /// Like [`Self::Read`], but any replica may serve it, so [`Reply::Read`] does not show that its sender leads. From
+    /// [`crate::ClusterVersion::REPLICA_READS`] on.
+    ReplicaRead(ReadRequest),
 }
 
 /// Why a leader did not execute an attempt. The attempt has had no effect and never will.
@@ -112,6 +115,17 @@ pub enum Reply {
     /// The answer to a [`Message::OfferWrite`] for this group: the router sends the write under the same request ID, or
     /// else a [`Message::Cancel`].
     Granted(GroupId),
+    /// The follower has not served a [`Request::ReplicaRead`], and has not subscribed its router, which repeats it at the leader.
+    UseLeader(UseLeaderCause),
+}
+
+/// Why a follower does not serve a read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UseLeaderCause {
+    /// This read needs the leader, as for a proposal. Other reads of the group may not.
+    Request,
+    /// The replica serves no reads now, as when it lags or hears no leader.
+    Replica,
 }
 
 /// How well a node can lead. Leadership moves only to a fitter node, or to a fit preferred leader.

@@ -35,7 +35,7 @@ pub fn find_ordering_key(message: &Message) -> Option<OrderingKey> {
         Message::Reply { request_id, .. } => Some(OrderingKey::Replies(*request_id)),
         Message::Request { request, .. } => match &**request {
             Request::Write(command) => Some(OrderingKey::Writes(FxBuildHasher.hash_one(&command.name))),
-            Request::Read(_) | Request::Query(_) => None,
+            Request::Read(_) | Request::ReplicaRead(_) | Request::Query(_) => None,
         },
         Message::Snapshot(_) => Some(OrderingKey::Snapshots),
         Message::Forwarded(message) => matches!(message.content, ForwardedContent::Numbered(..))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytestring::ByteString;
 
-use crate::NodeId;
+use crate::{GroupId, NodeId, NodeList};
 
 /// One node, as clients see it.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -15,6 +15,8 @@ pub struct NodeRoute {
     pub zone: ByteString,
     /// Whether the node passes `/readyz`.
     pub is_ready: bool,
+    /// Whether the node is not ready only because it moves its tails before a stop. It still serves all other requests.
+    pub is_draining: bool,
     /// The nodes with which it shares a group, in ascending order. They reach it without further packets.
     pub peers: std::sync::Arc<[NodeId]>,
 }
@@ -26,4 +28,8 @@ pub struct RouteMap {
     pub nodes: BTreeMap<NodeId, NodeRoute>,
     /// Indexed by group.
     pub leaders: Vec<NodeId>,
+    /// The voters of each group, in the order of preference as its leader.
+    pub replicas: std::sync::Arc<[NodeList]>,
+    /// Where a new tail opens, for each group whose leader should not get it, in ascending order of the groups.
+    pub tail_nodes: Vec<(GroupId, NodeId)>,
 }

@@ -84,7 +84,7 @@ fn is_request_valid(request: &Request) -> bool {
                 && command.session.is_none_or(|session| is_counter(session.sequence))
                 && is_operation_valid(&command.operation)
         }
-        Request::Read(read) => is_name_valid(&read.name),
+        Request::Read(read) | Request::ReplicaRead(read) => is_name_valid(&read.name),
         Request::Query(_) => true,
     }
 }

@@ -27,6 +27,8 @@ impl ClusterVersion {
     pub const RELEASE_0_4_FINAL: Self = Self(8);
     /// The additions of release 0.4 for repairs and outages. `docs/upgrades.md` lists them.
     pub const RELEASE_0_4_REPAIRS: Self = Self(9);
+    /// Followers serve reads and tails, cells can be triples, and event IDs can carry a resume ticket.
+    pub const REPLICA_READS: Self = Self(10);
 }
 
 impl Default for ClusterVersion {
@@ -53,7 +55,7 @@ pub struct VersionRange {
 impl VersionRange {
     /// The range of this build.
     pub const SUPPORTED: Self =
-        Self { oldest: ClusterVersion::FIRST_GATED, newest: ClusterVersion::RELEASE_0_4_REPAIRS };
+        Self { oldest: ClusterVersion::FIRST_GATED, newest: ClusterVersion::REPLICA_READS };
 
     /// Returns whether `version` is in the range.
     pub fn contains(self, version: ClusterVersion) -> bool {

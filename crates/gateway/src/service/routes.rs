@@ -42,7 +42,10 @@ fn describe_node((&id, node): (&NodeId, &NodeRoute)) -> Value {
     json!({ "id": id, "url": node.url, "zone": node.zone, "ready": node.is_ready, "route": format_route_key(id), "peers": node.peers[..] })
 }
 
-fn encode_route_map(RouteMap { nodes, leaders }: &RouteMap, delimiter: Option<PartitionDelimiter>) -> Bytes {
+fn encode_route_map(
+    RouteMap { nodes, leaders, .. }: &RouteMap,
+    delimiter: Option<PartitionDelimiter>,
+) -> Bytes {
     json!({
         "group_count": leaders.len(),
         "partition_delimiter": delimiter,
@@ -129,10 +132,15 @@ mod tests {
             url: "http://node".into(),
             zone: "a".into(),
             is_ready: true,
+            is_draining: false,
             peers: [NodeId(9)].into(),
         };
         let nodes = (1..=1000).map(|id| (NodeId(id), route.clone())).collect();
-        let mut map = RouteMap { nodes, leaders: (0..3072).map(|group| NodeId(group % 1000 + 1)).collect() };
+        let mut map = RouteMap {
+            nodes,
+            leaders: (0..3072).map(|group| NodeId(group % 1000 + 1)).collect(),
+            ..RouteMap::default()
+        };
         let mut maps = VecDeque::from([Arc::new(map.clone())]);
         let version = RouteMapCache::default().select_body(&maps, None, None).0;
         let base_version = parse_base_version(&format!("since=W/%22{version:016x}%22")).unwrap();

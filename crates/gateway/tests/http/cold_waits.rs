@@ -18,7 +18,7 @@ fn waits_for_store(request: &Request) -> bool {
         Request::Write(command) => command.name.as_str().starts_with("cold"),
         // The source of a fork has local rows.
         Request::Read(read) if read.name.as_str() == "large/cold" => read.max_bytes > 0,
-        Request::Read(read) => read.name.as_str().starts_with("cold"),
+        Request::Read(read) | Request::ReplicaRead(read) => read.name.as_str().starts_with("cold"),
         Request::Query(query) => match &**query {
             Query::ListStreams { prefix, .. } => prefix.starts_with("cold"),
             query => query.get_name().is_some_and(|name| name.as_str().starts_with("cold")),

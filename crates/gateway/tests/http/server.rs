@@ -237,7 +237,9 @@ impl Leader {
                         Reply::NotLeader { leader: None, term: Term(1), voters: Default::default() }
                     }
                     (Some(refusal), _) => Reply::Refused(refusal),
-                    (None, Request::Read(request)) => self.answer_read(request),
+                    (None, Request::Read(request) | Request::ReplicaRead(request)) => {
+                        self.answer_read(request)
+                    }
                     (None, Request::Query(query)) => self.answer_query(&query),
                     (None, Request::Write(command)) => self.apply_command(command),
                 };

@@ -1,16 +1,17 @@
-//! Each node's replication peers, for the route map.
+//! Each node's replication peers and each group's voters, for the route map.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tailwater_placement::ClusterMap;
-use tailwater_types::NodeId;
+use tailwater_types::{NodeId, NodeList};
 
 /// Routes change far more often than the cluster map, so the lists are kept.
 #[derive(Default)]
 pub(super) struct PeerLists {
     map: Arc<ClusterMap>,
     lists: BTreeMap<NodeId, Arc<[NodeId]>>,
+    replicas: Arc<[NodeList]>,
 }
 
 impl PeerLists {
@@ -26,7 +27,13 @@ impl PeerLists {
             }
         }
         self.lists = sets.into_iter().map(|(node, peers)| (node, peers.into_iter().collect())).collect();
+        let groups = map.iter_groups().take(map.groups.len() - 1);
+        self.replicas = groups.map(|(_, placement)| placement.voters.clone()).collect();
         self.map = map.clone();
+    }
+
+    pub fn get_replicas(&self) -> Arc<[NodeList]> {
+        self.replicas.clone()
     }
 
     pub fn get_peers(&self, node: NodeId) -> Arc<[NodeId]> {

@@ -176,13 +176,19 @@ impl RouteTable {
                     zone,
                     peers: peers.get_peers(node),
                     is_ready: matches!(readiness, Readiness::Ready | Readiness::AwaitingEjection),
+                    is_draining: false,
                 },
             ))
         });
         let leaders = map.iter_groups().take(map.groups.len() - 1).map(|(group, placement)| {
             self.leaders.get(&group).map_or(placement.voters[0], |entry| entry.value.1)
         });
-        RouteMap { nodes: nodes.collect(), leaders: leaders.collect() }
+        RouteMap {
+            nodes: nodes.collect(),
+            leaders: leaders.collect(),
+            replicas: peers.get_replicas(),
+            tail_nodes: Vec::new(),
+        }
     }
 }
 

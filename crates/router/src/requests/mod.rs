@@ -185,7 +185,7 @@ pub(crate) struct Requests {
 fn get_stream_name(request: &Request) -> StreamName {
     match request {
         Request::Write(command) => command.name.clone(),
-        Request::Read(read) => read.name.clone(),
+        Request::Read(read) | Request::ReplicaRead(read) => read.name.clone(),
         Request::Query(_) => StreamName::parse("probe").expect("the name is valid"),
     }
 }

@@ -111,7 +111,7 @@ impl Requests {
         }
         match self.entries[slot].request {
             Request::Write(_) => self.finish_client_request::<Outcome>(slot, Err(error)),
-            Request::Read(_) => self.finish_read(slot, Err(error)),
+            Request::Read(_) | Request::ReplicaRead(_) => self.finish_read(slot, Err(error)),
             Request::Query(_) => self.finish_client_request::<Answer>(slot, Err(error)),
         }
     }

@@ -147,9 +147,11 @@ impl Requests {
                 self.apply_hint(group, sender, leader, term, voters);
                 self.retry_request(slot);
             }
-            Reply::Unknown | Reply::Applied { .. } | Reply::Read(_) | Reply::Answer(_) => {
-                self.retry_lost_attempt(slot)
-            }
+            Reply::Unknown
+            | Reply::Applied { .. }
+            | Reply::Read(_)
+            | Reply::Answer(_)
+            | Reply::UseLeader(_) => self.retry_lost_attempt(slot),
         }
     }
 

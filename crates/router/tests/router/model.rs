@@ -100,7 +100,7 @@ impl Cluster {
                     _ if !is_leader => self.build_outdated_hint(random),
                     _ if random.random_bool(0.02) => Reply::Refused(Unavailability::Overloaded),
                     Request::Write(command) => self.apply_write(command, random),
-                    Request::Read(read) => self.execute_read(&read, random),
+                    Request::Read(read) | Request::ReplicaRead(read) => self.execute_read(&read, random),
                     Request::Query(query) => unreachable!("the workload sent {query:?}"),
                 };
                 let is_delayed = matches!(reply, Reply::Read(_)) && random.random_bool(0.3);

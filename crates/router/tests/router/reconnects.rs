@@ -158,11 +158,15 @@ fn refuse_new_tail_soon_on_a_cut_off_node() {
 fn set_ready_nodes(harness: &Harness, ready_count: u32) {
     let build_node = |index| {
         let is_ready = index < ready_count;
-        (NodeId(100 + index), NodeRoute { url: "".into(), zone: "".into(), is_ready, peers: [].into() })
+        (
+            NodeId(100 + index),
+            NodeRoute { url: "".into(), zone: "".into(), is_ready, is_draining: false, peers: [].into() },
+        )
     };
-    harness
-        .router
-        .set_route_map(Arc::new(RouteMap { nodes: (0..48).map(build_node).collect(), leaders: vec![] }));
+    harness.router.set_route_map(Arc::new(RouteMap {
+        nodes: (0..48).map(build_node).collect(),
+        ..RouteMap::default()
+    }));
 }
 
 #[test]
