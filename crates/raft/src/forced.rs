@@ -65,7 +65,7 @@ impl Replica {
         LogPosition { term, index: self.commit_index }
     }
 
-    /// Takes over an earlier run's [`Self::get_commit_position`], if the log still holds that entry.
+    /// Takes over the [`Self::get_commit_position`] of an earlier run or of the leader, if the log holds that entry.
     pub fn restore_commit_position(&mut self, position: LogPosition) {
         if self.log.get_term(position.index) == Some(position.term) {
             self.commit_index = self.commit_index.max(position.index);

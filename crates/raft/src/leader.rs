@@ -2,9 +2,11 @@
 
 use smallvec::SmallVec;
 use tailwater_types::{
-    BorrowedAppend, Bytes, Entry, Generation, LogIndex, LogPosition, NodeId, Payload, RaftBody, Rejoin,
+    BorrowedAppend, Bytes, Entry, Generation, LogIndex, LogPosition, NodeId, Payload, RaftBody, RaftMessage,
+    Rejoin,
 };
 
+use crate::follower_reads::PendingReadIndex;
 use crate::log::get_entry_bytes;
 use crate::quorum::get_quorum_value;
 use crate::replica::Role;
@@ -23,7 +25,7 @@ pub(crate) struct Follower {
     /// The highest index that the follower acknowledged while verified. Only this counts for commits.
     pub(crate) verified_index: LogIndex,
     /// The highest round that the follower acknowledged while verified.
-    verified_round: u64,
+    pub(crate) verified_round: u64,
     next_index: LogIndex,
     /// While true, only appends without entries are sent, to find where the logs agree.
     is_probing: bool,
@@ -31,9 +33,11 @@ pub(crate) struct Follower {
     is_active: bool,
     /// Whether the next [`Replica::replicate_entries`] sends an append, even without entries.
     pub(crate) is_heartbeat_requested: bool,
-    pub(crate) verification: Option<Verification>,
+    pub(crate) verification: Option<Box<Verification>>,
     /// The follower's generation in effect, once it has responded as verified in it.
     pub(crate) generation: Option<Generation>,
+    /// The follower gets a [`RaftBody::CommitNotice`] for each commit, until this index is committed.
+    pub(crate) notice_index: LogIndex,
 }
 
 /// A follower's progress, as its leader sees it.
@@ -60,10 +64,14 @@ pub(crate) struct Leader {
     pub(crate) saved_index: LogIndex,
     /// The last entry when [`Replica::replicate_entries`] last ran.
     offered_index: LogIndex,
+    /// The commit index at that time.
+    announced_index: LogIndex,
+    /// At most two for each node, in the order of arrival.
+    pub(crate) pending_read_indexes: Vec<PendingReadIndex>,
     /// Carried by every append. Acknowledging it confirms leadership for the reads that arrived before it began.
     /// It starts at one, since the rejection of an append from an earlier term carries zero.
     pub(crate) round: u64,
-    is_round_requested: bool,
+    pub(crate) is_round_requested: bool,
     /// Whether the election was unanimous and the voters have not yet confirmed it.
     pub(crate) awaits_unanimity: bool,
     /// The last entry when this leader became verified, or zero. Its generation is durable with any later entry.
@@ -112,6 +120,8 @@ impl Replica {
             first_index,
             saved_index: LogIndex::ZERO,
             offered_index: first_index - 1,
+            announced_index: self.commit_index,
+            pending_read_indexes: Vec::new(),
             round: 1,
             is_round_requested: false,
             awaits_unanimity: !unverified_voters.is_empty(),
@@ -130,7 +140,7 @@ impl Replica {
             if let Some(follower) = leader.followers.iter_mut().find(|follower| follower.node == node) {
                 let condition = Condition::Unanimity { has_responded: false };
                 follower.verification =
-                    Some(Verification { run_id, index: first_index, condition, is_sent: false });
+                    Some(Box::new(Verification { run_id, index: first_index, condition, is_sent: false }));
             }
         }
     }
@@ -153,6 +163,7 @@ impl Replica {
                     is_heartbeat_requested: true,
                     verification: None,
                     generation: None,
+                    notice_index: LogIndex::ZERO,
                 });
             }
         }
@@ -203,7 +214,7 @@ impl Replica {
         }
     }
 
-    /// Sends new entries, heartbeats and read rounds. Returns true if entries remain that
+    /// Sends new entries, heartbeats, read rounds, read indexes and commit notices. Returns true if entries remain that
     /// [`Environment::reserve_send_bytes`] held back.
     pub fn replicate_entries(&mut self, environment: &mut impl Environment) -> bool {
         let term = self.get_term();
@@ -211,7 +222,9 @@ impl Replica {
         let is_new_round = std::mem::take(&mut leader.is_round_requested);
         leader.round += u64::from(is_new_round);
         let (log, mut is_held_back) = (&self.log, false);
+        let announced_index = std::mem::replace(&mut leader.announced_index, self.commit_index);
         for follower in &mut leader.followers {
+            let mut needs_notice = announced_index < self.commit_index.min(follower.notice_index);
             if follower.next_index <= log.get_base().index {
                 (follower.next_index, follower.is_probing) = (log.get_base().index + 1, true);
             }
@@ -251,10 +264,17 @@ impl Replica {
                 };
                 environment.send_append(follower.node, append);
                 follower.next_index += entry_count as u64;
-                must_send = false;
+                (must_send, needs_notice) = (false, false);
+            }
+            if needs_notice {
+                let commit_term = log.get_term(self.commit_index).expect("commit_index is within the log");
+                let committed = LogPosition { term: commit_term, index: self.commit_index };
+                environment
+                    .send(follower.node, RaftMessage { term, body: RaftBody::CommitNotice { committed } });
             }
         }
         leader.offered_index = log.get_last().index;
+        self.send_read_index_responses(environment);
         self.continue_transfer(environment);
         is_held_back
     }
@@ -290,6 +310,7 @@ impl Replica {
             // A trusted disk counts only together with the entry that starts its new generation.
             let is_counted = follower
                 .verification
+                .as_ref()
                 .is_none_or(|verification| rejected_index.is_none() && index >= verification.index);
             if is_counted {
                 follower.verified_round = follower.verified_round.max(round);

@@ -31,6 +31,7 @@
 
 mod election;
 mod follower;
+mod follower_reads;
 mod forced;
 mod fork;
 mod generation;

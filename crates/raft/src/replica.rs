@@ -1,11 +1,12 @@
 //! A replica's state, its interface to its owner, and message dispatch.
 
 use tailwater_types::{
-    BorrowedAppend, LogIndex, LogPosition, NodeId, RaftBody, RaftMessage, Rejoin, RunId, Term, Trust,
-    VotePhase,
+    BorrowedAppend, GroupTime, LogIndex, LogPosition, NodeId, RaftBody, RaftMessage, Rejoin, RunId, Term,
+    Trust, VotePhase,
 };
 
 use crate::election::{Election, Grant};
+use crate::follower_reads::ReadIndexState;
 use crate::leader::Leader;
 use crate::{HardState, Log, SavedReplica};
 
@@ -51,6 +52,11 @@ pub trait Environment {
     /// Returns whether the cluster keeps more than one replica of each group.
     fn expects_several_voters(&self) -> bool {
         true
+    }
+
+    /// Returns the time for a [`RaftBody::ReadIndexResponse`]. Only [`Replica::replicate_entries`] calls this.
+    fn get_group_time(&self) -> GroupTime {
+        GroupTime::default()
     }
 
     /// Returns the size up to which an append holds more than one entry.
@@ -104,6 +110,7 @@ pub struct Replica {
     pub(crate) is_superseded: bool,
     pub(crate) is_hard_state_unsaved: bool,
     pub(crate) first_unsaved_index: Option<LogIndex>,
+    pub(crate) read_index_state: ReadIndexState,
 }
 
 impl Replica {
@@ -124,6 +131,7 @@ impl Replica {
             is_superseded: false,
             is_hard_state_unsaved: false,
             first_unsaved_index: None,
+            read_index_state: ReadIndexState::default(),
         }
     }
 
@@ -261,6 +269,17 @@ impl Replica {
                 self.role = Role::Follower { leader: None };
             }
             RaftBody::Removed { index } => self.handle_removed(index),
+            RaftBody::ReadIndexRequest { run_id, request_number, generation, demand } if is_current => {
+                self.handle_read_index_request(from, run_id, request_number, generation, demand.notice_index);
+            }
+            // Request numbers start again in each run, and in each epoch.
+            RaftBody::ReadIndexResponse { run_id, request_number, index, committed, .. }
+                if is_current && run_id == self.run_id =>
+            {
+                self.restore_commit_position(committed);
+                self.handle_read_index_response(request_number, index);
+            }
+            RaftBody::CommitNotice { committed } if is_current => self.restore_commit_position(committed),
             // Stale messages and refused votes; the owner acts on `SnapshotRequired`.
             _ => {}
         }

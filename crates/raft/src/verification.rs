@@ -56,7 +56,7 @@ impl Leader {
     /// So the group does not wait for its snapshot.
     fn has_confirmed_election(&self, node: NodeId) -> bool {
         let Some(follower) = self.get_follower(node) else { return true };
-        match follower.verification.map(|verification| verification.condition) {
+        match follower.verification.as_ref().map(|verification| verification.condition) {
             Some(Condition::Unanimity { has_responded }) => has_responded,
             _ => follower.verified_index >= self.first_index,
         }
@@ -112,7 +112,7 @@ impl Replica {
             leader.round += 1;
             let condition = Condition::Response { round: leader.round };
             follower.verification =
-                Some(Verification { run_id, index: LogIndex::MAX, condition, is_sent: false });
+                Some(Box::new(Verification { run_id, index: LogIndex::MAX, condition, is_sent: false }));
             follower.is_heartbeat_requested = true;
             return true;
         };
@@ -158,7 +158,9 @@ impl Replica {
         let term = self.get_term();
         let Role::Leader(leader) = &mut self.role else { return };
         for follower in &mut leader.followers {
-            let Some(Verification { run_id, index, condition, is_sent }) = &mut follower.verification else {
+            let Some(Verification { run_id, index, condition, is_sent }) =
+                follower.verification.as_deref_mut()
+            else {
                 continue;
             };
             let is_committed = self.commit_index >= *index;

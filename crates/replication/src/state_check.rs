@@ -37,7 +37,7 @@ struct PendingRequest {
 /// One replica's part in the comparisons.
 #[derive(Debug, Default)]
 pub(crate) struct StateCheck {
-    request: Option<PendingRequest>,
+    request: Option<Box<PendingRequest>>,
     /// The index and the checksum that this state machine has last reported.
     last_report: Option<(LogIndex, u64)>,
     /// The index at which this state machine differed from a majority. Checkpoints save it.
@@ -52,7 +52,7 @@ impl StateCheck {
     /// Returns the index at which apply must pause for [`Group::report_due_checksum`].
     #[inline]
     pub(crate) fn get_requested_index(&self) -> LogIndex {
-        self.request.map_or(LogIndex::MAX, |request| request.index)
+        self.request.as_ref().map_or(LogIndex::MAX, |request| request.index)
     }
 
     pub(crate) fn get_divergence_index(&self) -> Option<LogIndex> {
@@ -216,7 +216,7 @@ impl Group {
             StateCheckMessage::Request { term, index } => {
                 if term == self.replica.get_term() && index >= self.get_applied_index() && !self.is_diverged()
                 {
-                    self.state_check.request = Some(PendingRequest { leader: from, term, index });
+                    self.state_check.request = Some(Box::new(PendingRequest { leader: from, term, index }));
                 }
             }
             StateCheckMessage::Report { term, index, checksum } if self.get_led_term() == Some(term) => {
@@ -242,7 +242,8 @@ impl Group {
     #[cold]
     fn report_checksum(&mut self, context: &mut Context) {
         // In a later epoch, the index can name other entries than those that the leader has committed.
-        if let Some(PendingRequest { leader, term, index }) = self.state_check.request.take()
+        if let Some(PendingRequest { leader, term, index }) =
+            self.state_check.request.take().map(|request| *request)
             && term == self.replica.get_term()
             && let Some(checksum) = context.machines.compute_state_checksum(self.id)
         {

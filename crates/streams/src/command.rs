@@ -11,7 +11,7 @@ use tailwater_types::{
 use crate::archive::{ArchiveCommand, ArchiveLookup};
 use crate::manifest::Replacement;
 use crate::restore::RestoredRun;
-use crate::time::{GroupTime, ServiceMillis};
+use crate::{GroupTime, ServiceMillis};
 
 /// A replicated change to a group. Variants are encoded by position: add new ones at the end.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,10 +6,10 @@
 
 use tailwater_types::{ClusterVersion, Expiry, StreamId, UnixMillis};
 
+use crate::ServiceMillis;
 use crate::changes::RowWrites;
 use crate::keys;
 use crate::rows::StreamRow;
-use crate::time::ServiceMillis;
 use crate::transition::Transition;
 
 /// Time bounds that are further apart than this may include a wrong clock.

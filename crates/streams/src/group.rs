@@ -17,6 +17,7 @@ use tailwater_types::{
 
 use self::archive::Resolution;
 use self::unsaved_rows::UnsavedIndexes;
+use crate::GroupTime;
 use crate::archive::ArchiveLookup;
 use crate::buffer::GroupBuffers;
 use crate::cache::{ENTRY_BYTES, Owner, Row, RowCache, RowMiss, Slot};
@@ -28,7 +29,6 @@ use crate::invariants::StreamProgress;
 use crate::manifest::Manifest;
 use crate::read::{ReadPlan, plan_stream_read};
 use crate::rows::{Producer, StreamRow};
-use crate::time::GroupTime;
 use crate::transition::Transition;
 use crate::{keys, sessions};
 

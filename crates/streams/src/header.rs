@@ -9,11 +9,11 @@ use tailwater_types::{
     ClusterVersion, LogIndex, ObjectKey, SegmentId, StreamId, Term, UnixMillis, UpdateTime,
 };
 
+use crate::ServiceMillis;
 use crate::checksum::{ContentSum, SegmentChecksums};
 use crate::manifest::ErasureProgress;
 use crate::removals::RemovalHistory;
 use crate::restore::RestoreProgress;
-use crate::time::ServiceMillis;
 
 /// Each epoch starts its stream IDs at a multiple of this number.
 pub(crate) const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;

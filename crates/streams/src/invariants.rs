@@ -5,9 +5,9 @@
 
 use tailwater_types::{ClusterVersion, ObjectKey, SegmentId, StreamId, StreamOffset, Visibility};
 
+use crate::ServiceMillis;
 use crate::header::GroupHeader;
 use crate::rows::StreamRow;
-use crate::time::ServiceMillis;
 
 /// The fields of a [`GroupHeader`] that no entry decreases.
 #[derive(Debug, Clone, Copy)]

@@ -46,7 +46,6 @@ mod rows;
 mod segment_index;
 mod sessions;
 mod suffixed_option;
-mod time;
 mod transition;
 
 pub use buffer::MemoryCorruption;
@@ -78,4 +77,4 @@ pub use removals::RemovalHistory;
 pub use restore::{RestoreProgress, RestoredRun};
 pub use rows::{Tombstone, TombstoneKind};
 pub use segment_index::SegmentIndex;
-pub use time::{GroupTime, ServiceMillis};
+pub use tailwater_types::{GroupTime, ServiceMillis};

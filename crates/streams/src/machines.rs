@@ -18,8 +18,7 @@ use crate::invariants::HeaderProgress;
 use crate::prefetch::{Batch, PREFETCH_BATCH_LENGTH};
 use crate::query::{QueryPlan, RowVisits};
 use crate::read::ReadPlan;
-use crate::time::GroupTime;
-use crate::time::ServiceMillis;
+use crate::{GroupTime, ServiceMillis};
 use tailwater_types::cpu_cache::prefetch_value;
 
 /// Local settings. None of them affects replicated state.

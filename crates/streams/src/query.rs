@@ -12,6 +12,7 @@ use tailwater_types::{
     StreamError, StreamId, StreamOffset, StreamReport, UnixMillis, Visibility,
 };
 
+use crate::GroupTime;
 use crate::archive::ArchiveScan;
 use crate::changes::RowWrites;
 use crate::feeds::find_outbox_range;
@@ -22,7 +23,6 @@ use crate::lookup::{RowSource, visit_pages};
 use crate::removal_search::RemovalFilter;
 use crate::rows::{Producer, StreamRow, decode_value};
 use crate::segment_index::{IndexPage, SegmentIndex};
-use crate::time::GroupTime;
 
 /// How to answer a [`Query`].
 #[derive(Debug)]

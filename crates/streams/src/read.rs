@@ -9,11 +9,11 @@ use tailwater_types::{
     Visibility,
 };
 
+use crate::GroupTime;
 use crate::archive::ArchiveLookup;
 use crate::buffer::{GroupBuffers, MemoryCorruption};
 use crate::command::Command;
 use crate::rows::StreamRow;
-use crate::time::GroupTime;
 
 /// How to answer a read.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -11,12 +11,12 @@ use tailwater_types::{
     StreamInfo, StreamOffset, UnixMillis, codec,
 };
 
+use crate::GroupTime;
 use crate::buffer::BufferId;
 use crate::descriptor::Lifecycle;
 use crate::extension::Extension;
 use crate::keys::{self, RowKey};
 use crate::segment_index::SegmentIndex;
-use crate::time::GroupTime;
 
 /// The first byte of every value.
 const FORMAT_VERSION: u8 = 1;

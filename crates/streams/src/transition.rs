@@ -5,6 +5,7 @@ use tailwater_types::{
     StreamError, StreamId, StreamName, TailEvent, Visibility,
 };
 
+use crate::GroupTime;
 use crate::buffer::GroupBuffers;
 use crate::changes::RowWrites;
 use crate::descriptor::StreamDescriptor;
@@ -13,7 +14,6 @@ use crate::header::GroupHeader;
 use crate::keys;
 use crate::removal_search::compute_name_hash;
 use crate::rows::{ContentType, StreamRow, Tombstone, TombstoneKind};
-use crate::time::GroupTime;
 
 /// What each change adds to `open_byte_count`, so that changes without bytes also fill a segment.
 const CHANGE_OVERHEAD_BYTES: u64 = 8;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use crate::codec::compute_checksum;
-use crate::{GroupId, LogIndex, NodeId, RunId, Term};
+use crate::{GroupId, GroupTime, LogIndex, NodeId, RunId, Term};
 
 /// The index of the entry that last verified a replica; zero for a group's initial voters.
 pub type Generation = LogIndex;
@@ -308,6 +308,44 @@ pub enum RaftBody {
     },
     /// Compares the replicas' state machines. Its term is always zero.
     StateCheck(StateCheckMessage),
+    /// Asks the leader which index a read must observe. From [`crate::ClusterVersion::REPLICA_READS`] on.
+    ReadIndexRequest {
+        /// The sender's run.
+        run_id: RunId,
+        /// Increases within a run and an epoch.
+        request_number: u64,
+        /// The sender's generation, if it is verified.
+        generation: Option<Generation>,
+        /// What else the sender needs.
+        demand: FollowerDemand,
+    },
+    /// Answers that request and the earlier ones of its run.
+    ReadIndexResponse {
+        /// The request's `run_id`.
+        run_id: RunId,
+        /// The request's `request_number`.
+        request_number: u64,
+        /// No later entry was committed when the request was sent.
+        index: LogIndex,
+        /// As in [`RaftBody::CommitNotice`].
+        committed: LogPosition,
+        /// The leader's time, at which the reads are planned.
+        time: GroupTime,
+    },
+    /// Announces a commit that no append carries. It has no response.
+    CommitNotice {
+        /// The leader's last committed entry.
+        committed: LogPosition,
+    },
+}
+
+/// What a follower's readers need from the leader, beside a read index.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FollowerDemand {
+    /// Asks for a [`RaftBody::CommitNotice`] after each commit of this term, until this index is committed.
+    pub notice_index: LogIndex,
+    /// Whether the follower has subscribers, or is about to. TTL holds must then allow for their tails.
+    pub has_subscribers: bool,
 }
 
 /// A step of the comparison of state checksums.

@@ -327,7 +327,7 @@ impl<'de> Deserialize<'de> for StreamCommand {
 /// Bounds on the wall-clock time that hold even if one node's clock is wrong.
 ///
 /// Deadlines count from `latest` and are compared with `earliest`, so nothing expires early.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct QuorumTime {
     /// Lower bound.
     pub earliest: UnixMillis,

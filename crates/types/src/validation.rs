@@ -68,6 +68,12 @@ fn is_raft_message_valid(message: &RaftMessage) -> bool {
             RaftBody::AppendResponse { index, rejected_index, .. } => {
                 is_counter(index.0) && rejected_index.is_none_or(|index| is_counter(index.0))
             }
+            RaftBody::ReadIndexResponse { index, time, .. } => {
+                let service_time = time.service.unwrap_or_default();
+                [index.0, time.wall.earliest.0, time.wall.spread_ms, service_time.0, time.service_spread_ms]
+                    .into_iter()
+                    .all(is_counter)
+            }
             RaftBody::Verify { index, .. }
             | RaftBody::SnapshotRequired { index }
             | RaftBody::Removed { index }

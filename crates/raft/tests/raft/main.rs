@@ -1,6 +1,7 @@
 //! Tests of the Raft core on an in-memory cluster.
 
 mod election;
+mod follower_reads;
 mod generations;
 mod membership;
 mod randomized;

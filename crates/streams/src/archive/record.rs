@@ -16,7 +16,7 @@ use crate::listing::decode_name;
 use crate::lookup::RowSource;
 use crate::query::{QueryPlan, RowScan, plan_query};
 use crate::rows::{Producer, StreamRow, decode_value, encode_value};
-use crate::time::{GroupTime, ServiceMillis};
+use crate::{GroupTime, ServiceMillis};
 
 const SPILLED_TAGS: [u8; 3] = [keys::EXTENT_PAGE_TAG, keys::PRODUCER_TAG, keys::SEQUENCE_PAGE_TAG];
 /// No spilled row is smaller, with its key.

@@ -6,7 +6,7 @@ use tailwater_types::{Expiry, StreamId, UnixMillis};
 
 use super::ArchiveRun;
 use crate::header::GroupHeader;
-use crate::time::{GroupTime, ServiceMillis};
+use crate::{GroupTime, ServiceMillis};
 
 /// Numbers a group's runs from one, in the order of their start.
 pub type ArchiveRunId = u64;

@@ -5,6 +5,7 @@ use tailwater_types::{
 };
 
 use super::{CommandSlots, Group};
+use crate::GroupTime;
 use crate::archive::{
     ArchiveCommand, ArchiveLookup, ArchiveRunId, ArchiveState, ArchivedStream, Eviction, RunEditor,
     build_marker_key, is_evictable,
@@ -15,7 +16,6 @@ use crate::keys;
 use crate::read::{ReadPlan, plan_stream_read};
 use crate::restore::RestoredRun;
 use crate::rows::{StreamRow, decode_value};
-use crate::time::GroupTime;
 
 /// What a name without a local row stands for.
 pub(super) enum Resolution {

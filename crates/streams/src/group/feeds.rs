@@ -3,10 +3,10 @@
 use tailwater_types::{ClusterVersion, FeedStep, Outcome, StreamError, StreamName};
 
 use super::{CommandSlots, Group};
+use crate::GroupTime;
 use crate::cache::{Row, RowCache, Slot};
 use crate::command::{Applied, WriteResult};
 use crate::feeds::OutboxEditor;
-use crate::time::GroupTime;
 
 impl Group {
     /// Returns whether clients must not change the stream `name`, whose row is in `slot`.

@@ -10,6 +10,7 @@ use tailwater_types::{
 use super::archive::build_revival;
 use super::unsaved_rows::UnsavedRow;
 use super::{CommandSlots, Group, Resolution};
+use crate::GroupTime;
 use crate::archive::ArchiveLookup;
 use crate::cache::{Row, RowCache, RowMiss, Slot};
 use crate::changes::RowWrites;
@@ -17,7 +18,6 @@ use crate::command::{Applied, WriteResult};
 use crate::fork::find_pin_key;
 use crate::keys::{self, RowKey};
 use crate::query::{QueryPlan, RowScan, RowVisits, StoredQuery, build_prefix_range, plan_query};
-use crate::time::GroupTime;
 
 impl Group {
     pub(super) fn find_pin_slot(&self, cache: &mut RowCache, step: &ForkStep) -> Option<Slot> {

@@ -1,6 +1,8 @@
 //! The two times of a log entry.
 
-use tailwater_types::{QuorumTime, UnixMillis};
+use serde::{Deserialize, Serialize};
+
+use crate::{QuorumTime, UnixMillis};
 
 /// Milliseconds on a group's *service clock*, which runs only while the group accepts writes.
 ///
@@ -8,7 +10,7 @@ use tailwater_types::{QuorumTime, UnixMillis};
 pub type ServiceMillis = UnixMillis;
 
 /// When a leader proposes an entry or plans a read.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GroupTime {
     /// Decides `Stream-Expires-At` and erasure.
     pub wall: QuorumTime,
@@ -34,13 +36,13 @@ impl GroupTime {
 
     /// Returns an upper bound of the wall-clock time that is as long ago as `time`.
     #[inline]
-    pub(crate) fn convert_to_wall_time(self, time: ServiceMillis) -> UnixMillis {
+    pub fn convert_to_wall_time(self, time: ServiceMillis) -> UnixMillis {
         self.service
             .map_or(time, |now| self.wall.get_latest().saturating_sub(now.saturating_distance_from(time)))
     }
 
     /// Returns an upper bound of the service time that is as long ago as `time`.
-    pub(crate) fn convert_to_service_time(self, time: UnixMillis) -> ServiceMillis {
+    pub fn convert_to_service_time(self, time: UnixMillis) -> ServiceMillis {
         let age_ms = self.wall.earliest.saturating_distance_from(time);
         self.service.map_or(time, |_| self.get_timer_bounds().get_latest().saturating_sub(age_ms))
     }
