@@ -83,7 +83,8 @@ impl JoinedNode {
     }
 
     /// Runs every check that must precede [`crate::Node::recover`], which takes the result.
-    /// `url` and `endpoint` are the configured address of the object store.
+    /// `url` and `endpoint` are the configured address of the object store. `effective_endpoint` is the server that
+    /// requests reach, which the environment can select too.
     ///
     /// 1. Waits until no peer hears another process with this node's ID, or fails if that one keeps running.
     ///    Meanwhile it collects the reports with which the recovery refuses a forked log. Fails at once if an earlier
@@ -96,6 +97,7 @@ impl JoinedNode {
         &self,
         url: &str,
         endpoint: Option<&str>,
+        effective_endpoint: Option<&str>,
     ) -> Result<StopClaim, NodeError> {
         let is_store_local = url.is_empty() || url.to_ascii_lowercase().starts_with("file:");
         self.is_store_local.store(is_store_local, Ordering::Relaxed);
@@ -105,7 +107,7 @@ impl JoinedNode {
             self.term_reports.collect_reports(&self.node, &self.cluster)
         )
         .0?;
-        self.binding.wait_for_cluster_store(url, endpoint).await?;
+        self.binding.wait_for_cluster_store(url, endpoint, effective_endpoint).await?;
         self.recovery_records.verify_recovery_ids(|| self.stop_claims.is_resumed()).await?;
         self.may_share_map.store(true, Ordering::Relaxed);
         let environment = &self.node.environment;

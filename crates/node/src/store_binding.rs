@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tailwater_storage::FileFormat;
 use tailwater_tiering::{BranchId, OwnerHeartbeat, find_catalog, find_last_heartbeat, has_branch};
 use tailwater_types::Priority;
@@ -17,8 +18,12 @@ use crate::NodeError;
 use crate::cluster::ClusterView;
 use crate::local_node::LocalNode;
 
+/// Holds the URL and the configured endpoint at which a start last found the catalog.
 const PATH: &str = "object-store";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWOS", version: 1, corruption_message: "it is damaged" };
+/// Holds the URL and the effective endpoint of the last run, whether or not that has reached the store.
+const LAST_ADDRESS_PATH: &str = "last-address";
+const LAST_ADDRESS_FORMAT: FileFormat = FileFormat { magic: *b"TWLA", ..FORMAT };
 /// Holds the last announced heartbeat, which an outdated copy of the bucket lacks.
 const HEARTBEAT_PATH: &str = "last-heartbeat";
 const HEARTBEAT_FORMAT: FileFormat = FileFormat { magic: *b"TWLH", ..FORMAT };
@@ -28,6 +33,9 @@ const BRANCH_FORMAT: FileFormat = FileFormat { magic: *b"TWLB", ..FORMAT };
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A URL and an endpoint.
+type StoreAddress = (String, Option<String>);
 
 /// Knows whether the configured object store is the cluster's.
 pub(crate) struct StoreBinding {
@@ -69,43 +77,62 @@ impl StoreBinding {
         Some(is_found)
     }
 
-    /// If the last run had the same `url` and `endpoint`, no request is sent.
+    /// If the last run had the same address, and a start has found the catalog there, no request is sent.
     pub(crate) async fn wait_for_cluster_store(
         &self,
         url: &str,
         endpoint: Option<&str>,
+        effective_endpoint: Option<&str>,
     ) -> Result<(), NodeError> {
-        let (disk, executor) = (self.node.environment.disk.clone(), &self.node.environment.executor);
-        let read_file = move || (disk.read_file(PATH), disk.read_file(HEARTBEAT_PATH), disk);
-        let (content, heartbeat_content, disk) = executor.run(Priority::Checkpoint, read_file).await;
-        *self.saved_heartbeat.lock() =
-            heartbeat_content.ok().flatten().and_then(|content| HEARTBEAT_FORMAT.decode(&content).ok());
-        let saved_address = content
-            .ok()
-            .flatten()
-            .and_then(|content| FORMAT.decode::<(String, Option<String>)>(&content).ok());
-        let address = (url.to_owned(), endpoint.map(str::to_owned));
-        if saved_address.as_ref() == Some(&address) {
-            return Ok(());
-        }
-        let saved_url = saved_address.as_ref().map(|(saved_url, _)| saved_url.as_str());
-        tokio::select! {
-            biased;
-            () = self.wait_for_catalog(url, saved_url) => {}
-            // The store may be right, and the data directory wrong.
-            Err(error) = self.cluster.introduce_to_seeds() => return Err(error),
-        }
-        if !self.is_catalog_verified() {
-            return Ok(());
-        }
-        if let Some(heartbeat) = self.get_saved_heartbeat() {
-            self.wait_for_heartbeat(url, heartbeat).await;
-            if saved_address.is_some() {
-                self.wait_for_saved_branch(url).await;
+        *self.saved_heartbeat.lock() = self.load_file(HEARTBEAT_PATH, HEARTBEAT_FORMAT).await;
+        let [address, effective_address] =
+            [endpoint, effective_endpoint].map(|endpoint| (url.to_owned(), endpoint.map(str::to_owned)));
+        let verified_address: Option<StoreAddress> = self.load_file(PATH, FORMAT).await;
+        let last_address: Option<StoreAddress> = self.load_file(LAST_ADDRESS_PATH, LAST_ADDRESS_FORMAT).await;
+        let previous_address = (verified_address.as_ref().filter(|saved| **saved != address))
+            .or(last_address.as_ref().filter(|saved| **saved != effective_address));
+        if verified_address.is_none() || previous_address.is_some() {
+            tokio::select! {
+                biased;
+                () = self.wait_for_catalog(url, previous_address) => {}
+                // The store may be right, and the data directory wrong.
+                Err(error) = self.cluster.introduce_to_seeds() => return Err(error),
+            }
+            if self.is_catalog_verified() {
+                if let Some(heartbeat) = self.get_saved_heartbeat() {
+                    self.wait_for_heartbeat(url, heartbeat).await;
+                    if previous_address.is_some() {
+                        self.wait_for_saved_branch(url).await;
+                    }
+                }
+                self.save_address(PATH, FORMAT.encode(&address)).await?;
             }
         }
-        let content = FORMAT.encode(&address);
-        let result = executor.run(Priority::Checkpoint, move || disk.replace_file(PATH, &content)).await;
+        if last_address.as_ref() == Some(&effective_address) {
+            return Ok(());
+        }
+        match self.save_address(LAST_ADDRESS_PATH, LAST_ADDRESS_FORMAT.encode(&effective_address)).await {
+            // A directory of an earlier release must start on a full disk. An outdated file would hide the next change.
+            Err(error) if last_address.is_none() => {
+                tracing::warn!(%error, "cannot save the file `{LAST_ADDRESS_PATH}`");
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// Returns `None` if the file at `path` is absent, unreadable or damaged.
+    async fn load_file<T: DeserializeOwned>(&self, path: &'static str, format: FileFormat) -> Option<T> {
+        let disk = self.node.environment.disk.clone();
+        let content =
+            self.node.environment.executor.run(Priority::Checkpoint, move || disk.read_file(path)).await;
+        format.decode(&content.ok()??).ok()
+    }
+
+    async fn save_address(&self, path: &'static str, content: Vec<u8>) -> Result<(), NodeError> {
+        let disk = self.node.environment.disk.clone();
+        let save_file = move || disk.replace_file(path, &content);
+        let result = self.node.environment.executor.run(Priority::Checkpoint, save_file).await;
         result.map_err(NodeError::wrap_io_error("save the address of the object store"))
     }
 
@@ -141,13 +168,7 @@ impl StoreBinding {
     /// Waits while the store continues another history than this directory's, as if either is from a drill.
     /// Raft would mix their logs.
     async fn wait_for_saved_branch(&self, url: &str) {
-        let disk = self.node.environment.disk.clone();
-        let read_file = move || disk.read_file(BRANCH_PATH);
-        let content = self.node.environment.executor.run(Priority::Checkpoint, read_file).await;
-        let Some(branch_id) = content.ok().flatten().and_then(|content| BRANCH_FORMAT.decode(&content).ok())
-        else {
-            return;
-        };
+        let Some(branch_id) = self.load_file(BRANCH_PATH, BRANCH_FORMAT).await else { return };
         let (store, cluster_id) = (&self.node.environment.object_store, self.cluster.descriptor.cluster_id);
         loop {
             match has_branch(store.clone(), cluster_id, branch_id).await {
@@ -181,20 +202,20 @@ impl StoreBinding {
         }
     }
 
-    /// An unreachable store ends the wait only without a `saved_url`, so that an outage delays no repair with an empty
+    /// An unreachable store ends the wait only without a `previous_address`, so that an outage delays no repair with an empty
     /// disk. After a change of the URL or the endpoint, the directory or the bucket may be a drill's.
-    async fn wait_for_catalog(&self, url: &str, saved_url: Option<&str>) {
+    async fn wait_for_catalog(&self, url: &str, previous_address: Option<&StoreAddress>) {
         let cluster_id = self.cluster.descriptor.cluster_id;
         let mut poll_interval = MIN_POLL_INTERVAL;
         loop {
             let is_found = self.read_catalog(REQUEST_TIMEOUT).await;
-            if is_found.unwrap_or(saved_url.is_none()) {
+            if is_found.unwrap_or(previous_address.is_none()) {
                 return;
             }
             if poll_interval == MAX_POLL_INTERVAL {
                 tracing::error!(
                     url,
-                    saved_url,
+                    saved_url = previous_address.map(|(saved_url, _)| saved_url),
                     "not starting: cannot find {cluster_id}/cluster.json; use the cluster's object_store.* settings"
                 );
             }

@@ -248,7 +248,8 @@ async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
     let cluster_id = joined.get_descriptor().cluster_id;
     let store_settings = &server.settings.object_store;
     let (store_url, store_endpoint) = (&store_settings.url, store_settings.endpoint.as_deref());
-    let claim = joined.run_startup_checks(store_url, store_endpoint).await?;
+    let effective_endpoint = store_settings.find_effective_endpoint();
+    let claim = joined.run_startup_checks(store_url, store_endpoint, effective_endpoint.as_deref()).await?;
     if wiring::is_on_other_file_system(store_url, &server.settings.data_directory) {
         joined.mark_store_as_separate();
     }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::azure::MicrosoftAzureBuilder;
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::client::DnsResolver;
-use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ClientOptions, ObjectStore, RetryConfig};
@@ -39,6 +39,31 @@ pub struct ObjectStoreConfig {
     pub secret_access_key: Option<String>,
     /// Allows credentials from the provider's environment variables and instance metadata service.
     pub use_ambient_credentials: bool,
+}
+
+impl ObjectStoreConfig {
+    /// Returns what selects the server of `url`: `endpoint`, else an endpoint from the environment, else the name of
+    /// an Azure account.
+    pub fn find_effective_endpoint(&self) -> Option<String> {
+        let is_ambient = self.use_ambient_credentials;
+        self.endpoint.clone().or_else(|| match Url::parse(&self.url).ok()?.scheme() {
+            "s3" => {
+                let builder = is_ambient.then(AmazonS3Builder::from_env)?;
+                (builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
+                    .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint))
+            }
+            "gs" => is_ambient
+                .then(GoogleCloudStorageBuilder::from_env)?
+                .get_config_value(&GoogleConfigKey::BaseUrl),
+            "az" => {
+                let builder = is_ambient.then(MicrosoftAzureBuilder::from_env).unwrap_or_default();
+                (builder.get_config_value(&AzureConfigKey::Endpoint))
+                    .or_else(|| self.access_key_id.clone())
+                    .or_else(|| builder.get_config_value(&AzureConfigKey::AccountName))
+            }
+            _ => None,
+        })
+    }
 }
 
 impl fmt::Debug for ObjectStoreConfig {

@@ -27,6 +27,11 @@ pub trait Platform: 'static {
     /// Returns the configured URL and endpoint of the object store.
     fn get_store_address(&self) -> (&str, Option<&str>);
 
+    /// Returns the endpoint of the object store that the environment names.
+    fn get_ambient_endpoint(&self) -> Option<&str> {
+        None
+    }
+
     /// Returns the network of `worker`, which submits its batches to `wal`.
     fn connect_worker(&self, worker: WorkerIndex, wal: &Rc<Wal>) -> impl PeerSender + 'static + use<Self>;
 
@@ -83,7 +88,9 @@ pub async fn start_node(node: &Arc<Node>, platform: &Rc<impl Platform>) -> Resul
     let joined = node.wait_for_cluster().await?;
     platform.prepare_startup_checks();
     let (store_url, store_endpoint) = platform.get_store_address();
-    let claim = joined.run_startup_checks(store_url, store_endpoint).await?;
+    let claim = joined
+        .run_startup_checks(store_url, store_endpoint, store_endpoint.or(platform.get_ambient_endpoint()))
+        .await?;
     platform.prepare_recovery(claim).await;
     let parts = node.recover(joined, claim)?;
     platform.record_recovery(parts.trust);

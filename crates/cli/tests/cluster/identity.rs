@@ -1,5 +1,6 @@
 //! Clean stops, and restarts without a freshness marker beside a dead node.
 
+mod ambient_endpoint;
 mod backups;
 
 use tailwater_testkit::{ClusterOptions, TestCluster, send_request, wait_until};

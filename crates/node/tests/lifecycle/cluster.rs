@@ -246,6 +246,8 @@ pub struct Launcher {
     pub zones: BTreeMap<u32, &'static str>,
     pub store_url: &'static str,
     pub store_endpoint: Option<&'static str>,
+    /// Like `AWS_ENDPOINT_URL`.
+    pub ambient_endpoint: Option<&'static str>,
     start_time: Instant,
     run_count: u64,
 }
@@ -296,6 +298,7 @@ impl Launcher {
             node: node.clone(),
             network: self.network.clone(),
             store_address: (self.store_url, self.store_endpoint),
+            ambient_endpoint: self.ambient_endpoint,
         };
         let task = spawn_local(run_node(Rc::new(platform), router_sender));
         Ok(Process { node, task, router: router.shared(), network: self.network.clone() })
@@ -333,11 +336,16 @@ struct ScriptedPlatform {
     node: Arc<Node>,
     network: Network,
     store_address: (&'static str, Option<&'static str>),
+    ambient_endpoint: Option<&'static str>,
 }
 
 impl Platform for ScriptedPlatform {
     fn get_store_address(&self) -> (&str, Option<&str>) {
         self.store_address
+    }
+
+    fn get_ambient_endpoint(&self) -> Option<&str> {
+        self.ambient_endpoint
     }
 
     fn connect_worker(&self, _: WorkerIndex, _: &Rc<Wal>) -> impl PeerSender + use<> {
@@ -423,6 +431,7 @@ pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
             zones: BTreeMap::new(),
             store_url: "s3://bucket",
             store_endpoint: None,
+            ambient_endpoint: None,
             start_time: Instant::now(),
             run_count: 0,
         };

@@ -27,7 +27,7 @@ async fn interrupt_start(launcher: &mut Launcher, machine: &Machine) {
     let process = launcher.start_node(2, machine).unwrap();
     process.task.abort();
     let joined = process.node.wait_for_cluster().await.unwrap();
-    joined.run_startup_checks(launcher.store_url, None).await.unwrap();
+    joined.run_startup_checks(launcher.store_url, None, None).await.unwrap();
 }
 
 #[test]

@@ -156,6 +156,29 @@ fn prefer_configured_endpoint_to_ambient_one() {
 }
 
 #[test]
+fn find_effective_endpoint_of_each_provider() {
+    let variables = [
+        ("AWS_ENDPOINT_URL", "http://127.0.0.1:2"),
+        ("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:3"),
+        ("GOOGLE_BASE_URL", "http://127.0.0.1:4"),
+        ("AZURE_STORAGE_ENDPOINT", "http://127.0.0.1:5"),
+    ];
+    let Some(config) = build_ambient_config("find_effective_endpoint", &variables) else { return };
+    assert_eq!(config.find_effective_endpoint(), config.endpoint);
+    for (url, expected_if_ambient, expected_otherwise) in [
+        ("s3://bucket", Some(variables[1].1), None),
+        ("gs://bucket", Some(variables[2].1), None),
+        ("az://container", Some(variables[3].1), config.access_key_id.as_deref()),
+        ("file:///directory", None, None),
+    ] {
+        let mut config = ObjectStoreConfig { url: url.into(), endpoint: None, ..config.clone() };
+        assert_eq!(config.find_effective_endpoint().as_deref(), expected_if_ambient, "{url}");
+        config.use_ambient_credentials = false;
+        assert_eq!(config.find_effective_endpoint().as_deref(), expected_otherwise, "{url}");
+    }
+}
+
+#[test]
 fn apply_ambient_client_options_only_with_ambient_credentials() {
     let variables = [("AWS_ALLOW_HTTP", "maybe")];
     let Some(config) = build_ambient_config("apply_ambient_client_options", &variables) else { return };

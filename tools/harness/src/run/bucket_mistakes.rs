@@ -19,7 +19,9 @@ impl Cluster {
     pub fn run_with_other_prefix(&mut self, node: usize, duration: Duration) -> anyhow::Result<()> {
         self.kill_node(node);
         // Like a replacement, the node knows no earlier URL, and its first request fails.
-        fs::remove_file(self.get_data_directory(node).join("object-store")).ok();
+        for name in ["object-store", "last-address"] {
+            fs::remove_file(self.get_data_directory(node).join(name)).ok();
+        }
         self.object_store = None;
         self.start_node_with_settings(node, &[format!("object_store.url=s3://harness/{OTHER_PREFIX}")])?;
         sleep(duration / 4);

@@ -223,6 +223,91 @@ fn hold_disk_of_drill_at_other_endpoint_through_store_outage() {
     }
 }
 
+/// Starts node 2 of the original on `drill_disk`, and its other nodes 4 s later.
+async fn assert_disk_of_drill_is_held(
+    launcher: &mut Launcher,
+    machines: &[Machine; 3],
+    drill_disk: &Machine,
+) {
+    let _process = launcher.start_node(2, &snapshot_to_new_machine(drill_disk)).unwrap();
+    sleep(Duration::from_secs(4)).await;
+    let processes = [1, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+    sleep(Duration::from_secs(20)).await;
+    assert_streams_are_readable(&processes[0]).await;
+}
+
+#[test]
+fn hold_disk_of_drill_at_other_ambient_endpoint() {
+    run_test(async |mut launcher| {
+        launcher.ambient_endpoint = Some("http://original");
+        let (machines, processes) = create_tiered_cluster(&mut launcher).await;
+        let (snapshots, bucket) = (snapshot_machines(&machines), Arc::new(launcher.object_store.fork()));
+        launcher.node_stores.extend([1, 2, 3].map(|id| (id, bucket.clone() as _)));
+        let network = launcher.switch_to_new_network();
+        let original_endpoint = launcher.ambient_endpoint.replace("http://drill");
+        let drill = launcher.start_nodes(&snapshots);
+        sleep(Duration::from_secs(15)).await;
+        drop(drill);
+        (launcher.network, launcher.ambient_endpoint) = (network, original_endpoint);
+        launcher.node_stores.clear();
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        drop(processes);
+        assert_disk_of_drill_is_held(&mut launcher, &machines, &snapshots[1]).await;
+    });
+}
+
+/// The store stalls at the directory's first start, and at its start in the drill.
+#[test]
+fn hold_disk_of_drill_whose_starts_never_reached_the_store() {
+    run_test(async |mut launcher| {
+        let (mut machines, mut processes) = create_tiered_cluster(&mut launcher).await;
+        processes.remove(1);
+        machines[1] = Machine::default();
+        let objects = (*launcher.object_store).clone();
+        let store = connect_store(&mut launcher, 2, objects);
+        store.state.lock().is_down = true;
+        processes.push(launcher.start_node(2, &machines[1]).unwrap());
+        processes[2].wait_for_router().await;
+        store.state.lock().is_down = false;
+        sleep(Duration::from_secs(45)).await;
+
+        let (snapshots, bucket) = (snapshot_machines(&machines), launcher.object_store.fork());
+        let drill_store = connect_store(&mut launcher, 2, bucket.clone());
+        drill_store.state.lock().is_down = true;
+        launcher.node_stores.extend([1, 3].map(|id| (id, Arc::new(bucket.clone()) as _)));
+        let network = launcher.switch_to_new_network();
+        let original_url = std::mem::replace(&mut launcher.store_url, "s3://drill");
+        let drill = launcher.start_nodes(&snapshots);
+        sleep(Duration::from_secs(4)).await;
+        drill_store.state.lock().is_down = false;
+        sleep(Duration::from_secs(15)).await;
+        drop(drill);
+        (launcher.network, launcher.store_url) = (network, original_url);
+        launcher.node_stores.clear();
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        drop(processes);
+        assert_disk_of_drill_is_held(&mut launcher, &machines, &snapshots[1]).await;
+    });
+}
+
+#[test]
+fn start_directory_of_release_0_4_in_store_outage() {
+    for absent_paths in [&["last-address"][..], &["last-address", "object-store"]] {
+        run_test(async |mut launcher| {
+            launcher.ambient_endpoint = Some("http://original");
+            let (machines, mut processes) = launcher.create_cluster().await;
+            create_streams(&processes[0], 0..8).await;
+            processes.pop();
+            absent_paths.iter().for_each(|path| machines[2].disk.remove_file(path).unwrap());
+            connect_faulty_store(&mut launcher).state.lock().is_down = true;
+            // The second start finds the address that the first has saved.
+            for _ in 0..2 {
+                check_streams(&launcher.start_node(3, &machines[2]).unwrap(), 8).await;
+            }
+        });
+    }
+}
+
 #[test]
 fn start_disk_of_earlier_branch_at_new_store_address() {
     run_test(async |mut launcher| {
