@@ -1347,3 +1347,9 @@ The simulator's checks, the fault harness, the promise check and the load genera
 | e47f07c1 | `recovery.md`, `operations.md` | A restore after a recovery can fail, and a leader without the store refuses cold reads for about 20 s | Weaker in their words, and corrections |
 | af9fbb8b | `producers.md` | A read sends no barrier while another task that has passed the producer a value still runs | Slightly weaker, because that read can wait longer. Stronger for that producer, and for `asyncio.wait_for` |
 | ccea7819 | `feeds.md` | A `DELETE` that returns 404 has removed the partitions | Stronger. The page omits that this 404 becomes a 504 while any group is unavailable |
+
+## After release 0.4
+
+| Change | Reason |
+|---|---|
+| The harness's `run_with_other_prefix` removes the file `last-address` as well as `object-store` | The node must know no earlier address, like a replacement. With that file, it would wait for the store and exercise nothing |

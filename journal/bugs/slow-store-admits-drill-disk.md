@@ -12,6 +12,8 @@ So a drill's directory could keep the original's address, and its return looked 
 
 **Cost.** A node with a new endpoint does not start while that is unreachable, and `cluster resume` does not end the wait. It starts at once with its previous settings.
 
-**What remains,** by reading. A directory has no saved address until one of its starts has reached the store, and until then it is not checked.
+**Second fix** (61ffdbaa). A directory had no saved address until one of its starts had reached the store, and until then it was not checked. Now each run saves its address in `last-address` before it serves, whether or not
+the store answers. Only a drill that ran release 0.4 still leaves a directory without one.
 
 **Test.** `hold_disk_of_drill_at_other_endpoint_through_store_outage` in `crates/node/tests/lifecycle/ownership/forks.rs` fails without the fix. Both cases of the tester's script pass on real processes, in one run each.
+`hold_disk_of_drill_whose_starts_never_reached_the_store` fails without the second fix.
