@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
-use crate::TokenValidity;
+use crate::{ResumeTicket, TokenValidity};
 
 /// An operation that a token can allow. None implies another, except that `admin` implies `metrics`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +110,9 @@ pub enum Denial {
     /// The token is valid, but has no scope for the request.
     #[error("the token has no scope that allows `{0}` for this request")]
     Insufficient(Action),
+    /// A key of the ticket that has replaced the signature check has been removed. The token itself may be valid.
+    #[error("a key of the token's resume ticket has been removed; repeat the request")]
+    TicketRevoked,
 }
 
 /// The permissions of one verified token.
@@ -123,6 +126,8 @@ pub struct Grant {
     pub subject_hash: Option<u64>,
     /// The `sub` claim.
     pub subject: Option<Box<str>>,
+    /// Present if the token has a public-key signature, and the key set has a secret.
+    pub resume_ticket: Option<ResumeTicket>,
 }
 
 impl Grant {
@@ -131,7 +136,13 @@ impl Grant {
         let actions =
             vec![Action::Read, Action::Write, Action::Close, Action::Delete, Action::Admin, Action::Routes];
         let scope = Scope { selector: Selector::Prefix(String::new()), actions };
-        Self { scopes: vec![scope], validity: TokenValidity::default(), subject_hash: None, subject: None }
+        Self {
+            scopes: vec![scope],
+            validity: TokenValidity::default(),
+            subject_hash: None,
+            subject: None,
+            resume_ticket: None,
+        }
     }
 
     /// Returns the `sub` claim, or else the first scope and a hash of the token, from which the token cannot be derived.
@@ -186,6 +197,7 @@ mod tests {
             validity: TokenValidity::default(),
             subject_hash: None,
             subject: None,
+            resume_ticket: None,
         };
         for (name, action, is_allowed) in [
             ("a/1", Action::Read, true),

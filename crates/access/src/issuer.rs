@@ -32,8 +32,12 @@ impl TokenIssuer {
 
     /// Returns a token of `subject` that allows `scope` until the Unix time `expiry_seconds`. No two are equal.
     pub fn sign_token(&self, subject: &str, scope: &Scope, expiry_seconds: u64) -> String {
-        let claims = json!({ "sub": subject, "exp": expiry_seconds, "tailwater": [scope] });
-        let parts = [json!({ "alg": "ES256", "typ": "JWT" }), claims];
+        self.sign_claims(&json!({ "sub": subject, "exp": expiry_seconds, "tailwater": [scope] }))
+    }
+
+    /// Returns a token with any `claims`.
+    pub fn sign_claims(&self, claims: &Value) -> String {
+        let parts = [&json!({ "alg": "ES256", "typ": "JWT" }), claims];
         let message = parts.map(|part| BASE64_URL_SAFE_NO_PAD.encode(part.to_string())).join(".");
         let signature = self.0.sign(&SystemRandom::new(), message.as_bytes());
         let signature = signature.expect("the system has a random number generator");

@@ -8,8 +8,9 @@ use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::ticket::TicketKey;
 use crate::validity::RevocationFlag;
-use crate::{Denial, Grant, Scope, TokenValidity};
+use crate::{Denial, Grant, ResumeTicket, Scope, TokenValidity};
 
 /// The size of the HS256 hash, which RFC 7518 requires of a secret.
 const MIN_SECRET_BYTES: usize = 32;
@@ -49,8 +50,30 @@ struct Claims {
     iss: Option<String>,
     #[serde(default, skip_serializing)]
     sub: Value,
+    #[serde(default, skip_serializing)]
+    nbf: Value,
     exp: serde_json::Number,
     tailwater: Vec<Scope>,
+}
+
+impl Claims {
+    fn into_grant(
+        self,
+        token: &[u8],
+        revocation: &RevocationFlag,
+        resume_ticket: Option<ResumeTicket>,
+    ) -> Grant {
+        // The cast saturates: a negative time has expired.
+        let expiry_time_ms = (self.exp.as_f64().unwrap_or(0.0) * 1e3) as u64;
+        let subject_hash = Some(xxhash_rust::xxh3::xxh3_64(self.sub.as_str().map_or(token, str::as_bytes)));
+        Grant {
+            scopes: self.tailwater,
+            validity: TokenValidity { expiry_time_ms, revocation: Some(revocation.clone()) },
+            subject_hash,
+            subject: self.sub.as_str().map(Into::into),
+            resume_ticket,
+        }
+    }
 }
 
 #[derive(Default, Deserialize)]
@@ -67,9 +90,11 @@ struct Key {
     /// Identifies the key in a later key file.
     jwk: Jwk,
     revocation: RevocationFlag,
+    /// A public key has one for each secret, in their order.
+    ticket_keys: Vec<TicketKey>,
 }
 
-/// Every key verifies tokens. The first HS256 secret signs them.
+/// Every key verifies tokens, and every HS256 secret verifies tickets. The first secret signs both.
 pub struct KeySet {
     keys: Vec<Key>,
     ignored_keys: Vec<KeyError>,
@@ -95,7 +120,7 @@ impl KeySet {
         if keys.is_empty() {
             return Err(ignored_keys.into_iter().next().unwrap_or(KeyError::Empty));
         }
-        Ok(Self { keys, ignored_keys, issuer: None })
+        Ok(Self { keys, ignored_keys, issuer: None }.with_ticket_keys())
     }
 
     /// Given an `issuer`, requires it as the `iss` claim of every token, and signs tokens with it.
@@ -105,13 +130,36 @@ impl KeySet {
             key.validation.set_issuer(&[issuer]);
             key.validation.set_required_spec_claims(&["iss"]);
         }
-        Self { issuer: Some(issuer.into()), ..self }
+        Self { issuer: Some(issuer.into()), ..self }.with_ticket_keys()
+    }
+
+    fn with_ticket_keys(mut self) -> Self {
+        let secrets: Vec<_> = self.keys.iter().filter_map(|key| key.encoding_key.clone()).collect();
+        for key in self.keys.iter_mut().filter(|key| key.encoding_key.is_none()) {
+            // It has all that decides whether a token is valid, except the time.
+            let context = json!([AUDIENCE, self.issuer, key.jwk]).to_string();
+            key.ticket_keys =
+                secrets.iter().map(|secret| TicketKey::derive(secret.as_bytes(), &context)).collect();
+        }
+        self
+    }
+
+    /// Returns whether it has a public key, but no secret for the tickets of its tokens.
+    pub fn lacks_ticket_secret(&self) -> bool {
+        self.keys.iter().all(|key| key.encoding_key.is_none())
     }
 
     /// Becomes `successor`, and revokes the tokens of the keys that it lacks.
     pub(crate) fn replace_keys(&mut self, mut successor: Self) {
         for key in &self.keys {
             match successor.keys.iter_mut().find(|kept_key| kept_key.jwk == key.jwk) {
+                Some(kept_key) => kept_key.revocation = key.revocation.clone(),
+                None => key.revocation.mark_revoked(),
+            }
+        }
+        for key in self.keys.iter().flat_map(|key| &key.ticket_keys) {
+            let mut kept_keys = successor.keys.iter_mut().flat_map(|key| &mut key.ticket_keys);
+            match kept_keys.find(|kept_key| kept_key.fingerprint == key.fingerprint) {
                 Some(kept_key) => kept_key.revocation = key.revocation.clone(),
                 None => key.revocation.mark_revoked(),
             }
@@ -131,6 +179,7 @@ impl KeySet {
         let claims = Claims {
             iss: self.issuer.clone(),
             sub: Value::Null,
+            nbf: Value::Null,
             exp: expiry_seconds.into(),
             tailwater: scopes,
         };
@@ -143,6 +192,20 @@ impl KeySet {
         self.keys.iter().any(|key| key.encoding_key.is_none())
             && token.len() <= MAX_TOKEN_BYTES
             && jsonwebtoken::decode_header(token).is_ok_and(|header| header.alg != Algorithm::HS256)
+    }
+
+    /// Like [`Self::verify_token`] at the Unix time `now_ms`, without a public-key operation. Returns `None` if the
+    /// signature must decide.
+    pub(crate) fn verify_ticket(&self, token: &[u8], ticket: ResumeTicket, now_ms: u64) -> Option<Grant> {
+        let token = Some(token).filter(|token| token.len() <= MAX_TOKEN_BYTES)?;
+        let key =
+            self.keys.iter().flat_map(|key| &key.ticket_keys).find(|key| key.has_issued(ticket, token))?;
+        let claims: Claims = jsonwebtoken::dangerous::insecure_decode_claims(token).ok()?;
+        // The clock of the ticket's issuer can be ahead.
+        let is_early =
+            claims.nbf.as_f64().is_some_and(|time| time > (now_ms / 1000 + CLOCK_SKEW_SECONDS) as f64);
+        // A ticket is never renewed under a newer secret, or a forged one would outlive a leaked secret.
+        (!is_early).then(|| claims.into_grant(token, &key.revocation, Some(ticket)))
     }
 
     /// Checks everything except the expiry time.
@@ -160,16 +223,8 @@ impl KeySet {
         for key in self.keys.iter().filter(is_candidate) {
             let error = match jsonwebtoken::decode::<Claims>(token, &key.decoding_key, &key.validation) {
                 Ok(data) => {
-                    // The cast saturates: a negative time has expired.
-                    let expiry_time_ms = (data.claims.exp.as_f64().unwrap_or(0.0) * 1e3) as u64;
-                    let subject = data.claims.sub.as_str().map_or(token, str::as_bytes);
-                    let subject_hash = Some(xxhash_rust::xxh3::xxh3_64(subject));
-                    return Ok(Grant {
-                        scopes: data.claims.tailwater,
-                        validity: TokenValidity { expiry_time_ms, revocation: Some(key.revocation.clone()) },
-                        subject_hash,
-                        subject: data.claims.sub.as_str().map(Into::into),
-                    });
+                    let ticket = key.ticket_keys.first().map(|key| key.compute_ticket(token));
+                    return Ok(data.claims.into_grant(token, &key.revocation, ticket));
                 }
                 Err(error) => error,
             };
@@ -222,7 +277,7 @@ impl Key {
         validation.leeway = CLOCK_SKEW_SECONDS;
         let decoding_key = DecodingKey::from_jwk(&jwk).map_err(|_| "has invalid key material")?;
         let (id, revocation) = (jwk.common.key_id.clone(), RevocationFlag::default());
-        Ok(Self { id, decoding_key, encoding_key, validation, jwk, revocation })
+        Ok(Self { id, decoding_key, encoding_key, validation, jwk, revocation, ticket_keys: Vec::new() })
     }
 }
 

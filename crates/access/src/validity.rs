@@ -7,11 +7,21 @@ use crate::Denial;
 
 /// Set once a key has left the node's key set. Clones share the flag.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct RevocationFlag(Arc<AtomicBool>);
+pub(crate) struct RevocationFlag(Arc<Revocation>);
+
+#[derive(Debug, Default)]
+struct Revocation {
+    is_revoked: AtomicBool,
+    is_ticket_key: bool,
+}
 
 impl RevocationFlag {
+    pub fn create_for_tickets() -> Self {
+        Self(Arc::new(Revocation { is_ticket_key: true, ..Revocation::default() }))
+    }
+
     pub fn mark_revoked(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        self.0.is_revoked.store(true, Ordering::Relaxed);
     }
 }
 
@@ -41,8 +51,11 @@ impl TokenValidity {
     /// Refuses the token if it has ended. `read_time_ms` returns the Unix time.
     pub fn check_token(&self, read_time_ms: impl FnOnce() -> u64) -> Result<(), Denial> {
         match &self.revocation {
-            Some(RevocationFlag(flag)) if flag.load(Ordering::Relaxed) => {
-                Err(Denial::Invalid("its key has been removed".into()))
+            Some(RevocationFlag(flag)) if flag.is_revoked.load(Ordering::Relaxed) => {
+                Err(match flag.is_ticket_key {
+                    true => Denial::TicketRevoked,
+                    false => Denial::Invalid("its key has been removed".into()),
+                })
             }
             Some(_) if read_time_ms() >= self.expiry_time_ms => Err(Denial::Expired),
             _ => Ok(()),

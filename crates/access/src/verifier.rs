@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Action, Denial, Grant, KeySet};
+use crate::{Action, Denial, Grant, KeySet, ResumeTicket};
 
 /// An estimate of the table slot and the allocations of one cached token, beyond its text.
 const ENTRY_OVERHEAD_BYTES: usize = 192;
@@ -48,6 +48,17 @@ struct CacheEntry {
     grant: Rc<Grant>,
 }
 
+/// What [`TokenVerifier::try_verify_token`] has done with a ticket.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum TicketUse {
+    /// There was none, or the token was cached.
+    Unused,
+    /// It has replaced the signature check.
+    Accepted,
+    /// It is not a current ticket of the token.
+    Rejected,
+}
+
 /// One thread's cache of verified tokens. Invalid tokens are never cached, so they evict nothing.
 ///
 /// It has two generations. When the newer one reaches half the capacity, the older one is dropped.
@@ -75,12 +86,25 @@ impl TokenVerifier {
         self.find_grant(token, now_ms).unwrap_or_else(|| self.verify_signature(token, now_ms))
     }
 
-    /// Like [`Self::verify_token`], but returns `None` instead of verifying a public-key signature.
-    pub fn try_verify_token(&mut self, token: &[u8], now_ms: u64) -> Option<Result<Rc<Grant>, Denial>> {
-        self.find_grant(token, now_ms).or_else(|| {
-            let needs_public_key = self.keys.keys.read().needs_public_key(token);
-            (!needs_public_key).then(|| self.verify_signature(token, now_ms))
-        })
+    /// Like [`Self::verify_token`], but returns `None` instead of verifying a public-key signature. The token's
+    /// [`Grant::resume_ticket`] from any node replaces that check, and any other `ticket` is ignored.
+    pub fn try_verify_token(
+        &mut self,
+        token: &[u8],
+        ticket: Option<ResumeTicket>,
+        now_ms: u64,
+    ) -> (Option<Result<Rc<Grant>, Denial>>, TicketUse) {
+        if let result @ Some(_) = self.find_grant(token, now_ms) {
+            return (result, TicketUse::Unused);
+        }
+        let ticket_grant =
+            ticket.and_then(|ticket| self.keys.keys.read().verify_ticket(token, ticket, now_ms));
+        if let Some(grant) = ticket_grant {
+            return (Some(self.cache_grant(token, grant, now_ms)), TicketUse::Accepted);
+        }
+        let needs_public_key = self.keys.keys.read().needs_public_key(token);
+        let result = (!needs_public_key).then(|| self.verify_signature(token, now_ms));
+        (result, if ticket.is_some() { TicketUse::Rejected } else { TicketUse::Unused })
     }
 
     /// Returns the grant of `token` if it may read `name`. Otherwise the cache is unchanged, so the time of a later
@@ -116,8 +140,12 @@ impl TokenVerifier {
     }
 
     fn verify_signature(&mut self, token: &[u8], now_ms: u64) -> Result<Rc<Grant>, Denial> {
-        let grant = Rc::new(self.keys.keys.read().verify_token(token)?);
-        check_expiry(self.insert_entry(CacheEntry { grant, token: token.into() }), now_ms)
+        let grant = self.keys.keys.read().verify_token(token)?;
+        self.cache_grant(token, grant, now_ms)
+    }
+
+    fn cache_grant(&mut self, token: &[u8], grant: Grant, now_ms: u64) -> Result<Rc<Grant>, Denial> {
+        check_expiry(self.insert_entry(CacheEntry { grant: Rc::new(grant), token: token.into() }), now_ms)
     }
 
     fn insert_entry(&mut self, entry: CacheEntry) -> Rc<Grant> {

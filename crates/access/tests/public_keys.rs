@@ -39,8 +39,8 @@ fn defer_only_the_first_verification_of_a_public_key_signature() {
     let mut verifier = TokenVerifier::new(SharedKeys::new(KeySet::parse(FIXTURE).unwrap()), 1 << 20);
     let fixture: serde_json::Value = serde_json::from_slice(FIXTURE).unwrap();
     let token = fixture["tokens"][0].as_str().unwrap().as_bytes();
-    assert_eq!(verifier.try_verify_token(token, 0), None);
+    assert_eq!(verifier.try_verify_token(token, None, 0).0, None);
     let grant = verifier.verify_token(token, 0).unwrap();
-    assert_eq!(verifier.try_verify_token(token, 0), Some(Ok(grant)));
-    assert!(matches!(verifier.try_verify_token(b"text", 0), Some(Err(_))));
+    assert_eq!(verifier.try_verify_token(token, None, 0).0, Some(Ok(grant)));
+    assert!(matches!(verifier.try_verify_token(b"text", None, 0).0, Some(Err(_))));
 }

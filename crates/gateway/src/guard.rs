@@ -7,11 +7,13 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustc_hash::FxHashMap;
 use tailwater_access::{
-    Action, AllowedOrigins, Denial, Grant, SharedKeys, TokenValidity, TokenVerifier, is_local_host,
+    Action, AllowedOrigins, Denial, Grant, ResumeTicket, SharedKeys, TicketUse, TokenValidity, TokenVerifier,
+    is_local_host,
 };
 use tailwater_types::ByteString;
 use tokio::time::Instant;
 
+use crate::GatewayMetrics;
 use crate::protocol::problem::{ErrorCode, Problem};
 
 /// A tail ends after this long even if its token is valid for longer, which keeps timers in range.
@@ -44,6 +46,7 @@ pub struct Credentials<'a> {
     origin: Option<&'a [u8]>,
     fetch_site: Option<&'a [u8]>,
     host: Option<&'a [u8]>,
+    resume_ticket: Option<&'a [u8]>,
     query: &'a str,
 }
 
@@ -61,6 +64,7 @@ impl<'a> Credentials<'a> {
                 "origin" => &mut credentials.origin,
                 "sec-fetch-site" => &mut credentials.fetch_site,
                 "host" => &mut credentials.host,
+                "stream-resume-ticket" => &mut credentials.resume_ticket,
                 _ => continue,
             };
             field.get_or_insert(value.trim_ascii());
@@ -77,6 +81,11 @@ impl<'a> Credentials<'a> {
             }
             _ => self.query.split('&').find_map(|pair| pair.strip_prefix("token=")).map(str::as_bytes),
         }
+    }
+
+    /// A malformed ticket counts as absent.
+    fn find_ticket(&self) -> Option<ResumeTicket> {
+        ResumeTicket::parse(self.resume_ticket?)
     }
 
     /// Returns whether a browser sent the request for a page of another origin.
@@ -101,17 +110,23 @@ pub struct AccessGuard {
     unrestricted_grant: Rc<Grant>,
     allowed_origins: AllowedOrigins,
     allows_any_host: bool,
+    metrics: Arc<GatewayMetrics>,
 }
 
 impl AccessGuard {
     /// Creates a guard with an empty cache.
     pub fn new(config: &AccessConfig) -> Self {
+        Self::with_metrics(config, Arc::default())
+    }
+
+    pub(crate) fn with_metrics(config: &AccessConfig, metrics: Arc<GatewayMetrics>) -> Self {
         let create_verifier = |keys| RefCell::new(TokenVerifier::new(keys, config.token_cache_bytes));
         Self {
             verifier: config.keys.clone().map(create_verifier),
             unrestricted_grant: Rc::new(Grant::build_unrestricted()),
             allowed_origins: config.allowed_origins.clone(),
             allows_any_host: config.allows_any_host,
+            metrics,
         }
     }
 
@@ -122,7 +137,17 @@ impl AccessGuard {
             (None, _) => self.refuse_foreign_page(credentials).map(|()| self.unrestricted_grant.clone()),
             (Some(_), None) => Err(Denial::Missing.into()),
             (Some(verifier), Some(token)) => {
-                match verifier.borrow_mut().try_verify_token(token, read_unix_time_ms()) {
+                let (result, ticket_use) = verifier.borrow_mut().try_verify_token(
+                    token,
+                    credentials.find_ticket(),
+                    read_unix_time_ms(),
+                );
+                match ticket_use {
+                    TicketUse::Unused => {}
+                    TicketUse::Accepted => self.metrics.accepted_tickets.add(1),
+                    TicketUse::Rejected => self.metrics.rejected_tickets.add(1),
+                }
+                match result {
                     Some(result) => result.map_err(Problem::from),
                     None => return Authentication::Deferred(token),
                 }
@@ -134,11 +159,13 @@ impl AccessGuard {
     /// Completes an [`Authentication::Deferred`].
     pub(crate) fn verify_token(&self, token: &[u8]) -> Result<Rc<Grant>, Problem> {
         let verifier = self.verifier.as_ref().ok_or(Denial::Missing)?;
+        self.metrics.queued_verifications.add(1);
         Ok(verifier.borrow_mut().verify_token(token, read_unix_time_ms())?)
     }
 
     /// Completes an [`Authentication::Deferred`] if `token` may read `name`, and has no effect otherwise.
     pub(crate) fn verify_reader(&self, token: &[u8], name: &str) -> Option<Rc<Grant>> {
+        self.metrics.queued_verifications.add(1);
         self.verifier.as_ref()?.borrow_mut().verify_reader(token, name, read_unix_time_ms())
     }
 
@@ -216,6 +243,8 @@ impl From<Denial> for Problem {
             Denial::Invalid(_) => ErrorCode::TokenInvalid,
             Denial::Expired => ErrorCode::TokenExpired,
             Denial::Insufficient(_) => ErrorCode::TokenInsufficient,
+            // A stale ticket is no error, and the next attempt has the token's signature verified.
+            Denial::TicketRevoked => ErrorCode::Overloaded,
         };
         Self::new(code, denial.to_string())
     }

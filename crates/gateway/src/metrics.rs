@@ -63,6 +63,12 @@ pub struct GatewayMetrics {
     pub server_errors: Metric,
     /// Responses with the status 401.
     pub denied_requests: Metric,
+    /// Tokens that have waited in a queue for the verification of a public-key signature.
+    pub queued_verifications: Metric,
+    /// Resume tickets that have replaced such a verification.
+    pub accepted_tickets: Metric,
+    /// Resume tickets of another token, or of a key that this node lacks.
+    pub rejected_tickets: Metric,
     /// From an append's complete body to its result.
     pub append_duration: LatencyHistogram,
     /// The part of that before the last attempt: the wait for credit or for a leader.

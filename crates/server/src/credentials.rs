@@ -48,6 +48,12 @@ impl Credentials {
                 for cause in keys.get_ignored_keys() {
                     tracing::warn!(%cause, "ignoring a key of auth.keys_file");
                 }
+                if keys.lacks_ticket_secret() {
+                    tracing::warn!(
+                        "auth.keys_file has no HS256 secret, so readers get no resume tickets and reconnect slowly; \
+                         `tailwater keys rotate` adds one"
+                    );
+                }
                 Ok(keys)
             };
             let replace = |shared: &Arc<SharedKeys>, keys| shared.replace_keys(keys);

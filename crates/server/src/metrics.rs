@@ -308,6 +308,13 @@ fn add_gateway_metrics(output: &mut Exposition, server: &Server) {
     add_sum("http_requests_total", "Requests received.", |m| &m.requests);
     add_sum("http_client_errors_total", "Responses with a 4xx status.", |m| &m.client_errors);
     add_sum("http_denied_requests_total", "Responses with the status 401.", |m| &m.denied_requests);
+    add_sum("token_signatures_total", "Tokens verified in the queues for public-key signatures.", |m| {
+        &m.queued_verifications
+    });
+    add_sum("resume_tickets_accepted_total", "Tickets that replaced a signature check.", |m| {
+        &m.accepted_tickets
+    });
+    add_sum("resume_tickets_rejected_total", "Tickets of another token or key.", |m| &m.rejected_tickets);
     add_sum("http_server_errors_total", "Responses with a 5xx status, except those of /readyz.", |m| {
         &m.server_errors
     });

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::sync::LazyLock;
 
 use chrono::{DateTime, SecondsFormat};
+use tailwater_access::ResumeTicket;
 use tailwater_router::RouteHint;
 pub use tailwater_types::get_close_reason_name;
 use tailwater_types::{
@@ -64,6 +65,7 @@ define_headers! {
     ProducerSequence = "producer-seq",
     ReceivedSequence = "producer-received-seq",
     ResourcePolicy = "cross-origin-resource-policy",
+    ResumeTicket = "stream-resume-ticket",
     RetryAfter = "retry-after",
     RetryAfterMillis = "retry-after-ms",
     RouteKey = "stream-route",
@@ -93,7 +95,7 @@ const PREFLIGHT_HEADERS: &[(Header, &str)] = &[
          Stream-Keep-Alive, Stream-Forked-From, Stream-Fork-Offset, Stream-Fork-Sub-Offset, Stream-Writer-Timeout, \
          Stream-Incarnation, Stream-Source-Incarnation, Stream-Creation-Token, Producer-Fence, \
          Stream-Barrier, Stream-Barrier-Index, Stream-Name-Segments, Stream-Metadata-Version, If-Match, \
-         Stream-Request-Id, traceparent, tracestate, baggage, *",
+         Stream-Request-Id, Stream-Resume-Ticket, traceparent, tracestate, baggage, *",
     ),
 ];
 
@@ -155,6 +157,7 @@ pub struct ResponseHead {
     pub writer_timeout_seconds: Option<u32>,
     pub heartbeat_seconds: Option<u8>,
     pub cursor: Option<u64>,
+    pub resume_ticket: Option<ResumeTicket>,
     pub producer_epoch: Option<u64>,
     pub producer_sequence: Option<u64>,
     pub expected_sequence: Option<u64>,
@@ -281,6 +284,9 @@ impl ResponseHead {
         write_number(sink, Header::ReceivedSequence, self.received_sequence);
         write_number(sink, Header::WriterTimeout, self.writer_timeout_seconds.map(u64::from));
         write_number(sink, Header::HeartbeatInterval, self.heartbeat_seconds.map(u64::from));
+        if let Some(ticket) = self.resume_ticket {
+            sink.add_bytes(Header::ResumeTicket, &ticket.to_ascii());
+        }
         if let Some(timing) = &self.server_timing {
             sink.add_bytes(Header::ServerTiming, timing.as_bytes());
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
-use tailwater_access::Grant;
+use tailwater_access::{Grant, ResumeTicket};
 use tailwater_router::UnnamedWait;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{ByteString, ClientId, ClusterId, GroupId};
@@ -86,6 +86,8 @@ struct ResponseOptions {
     is_health_check: bool,
     /// Whether the response may name a node's URL.
     allows_routes: bool,
+    /// Present for an authorized read. A refusal carries it too, so that its retry needs no signature check.
+    resume_ticket: Option<ResumeTicket>,
 }
 
 pub(super) enum Route {
@@ -203,6 +205,7 @@ impl RequestDispatcher {
                 is_event_source: is_sse && is_event_source(headers),
                 is_health_check: !needs_token && is_health_path(head.path),
                 allows_routes: false,
+                resume_ticket: None,
             },
             subject_id: None,
             grant: None,
@@ -254,12 +257,16 @@ impl RequestDispatcher {
     /// Turns `request` into a refusal unless `grant` allows it.
     fn authorize_request(&self, request: &mut ParsedRequest, grant: Result<Rc<Grant>, Problem>) {
         let Ok(route) = &mut request.route else { return };
+        let is_read = route.is_read() || matches!(route, Route::MultiTail(_));
+        let resume_ticket = grant.as_ref().ok().filter(|_| is_read).and_then(|grant| grant.resume_ticket);
         let result = grant.and_then(|grant| {
             request.subject_id = grant.subject_hash.map(ClientId);
             Ok(authorize_route(request.grant.insert(grant), route, self.service.router.get_partitioning())?)
         });
         match result {
-            Ok(allows_routes) => request.options.allows_routes = allows_routes,
+            Ok(allows_routes) => {
+                request.options = ResponseOptions { allows_routes, resume_ticket, ..request.options }
+            }
             Err(problem) => request.route = Err(problem),
         }
     }
@@ -462,6 +469,7 @@ impl RequestDispatcher {
         if let (true, ResponseBody::Complete(body)) = (options.is_event_source, &mut response.body) {
             convert_retryable_error(&mut response.head, body);
         }
+        response.head.resume_ticket = options.resume_ticket;
         response.head.allowed_origin = options.origin_index.map(|index| self.service.guard.get_origin(index));
         response
     }

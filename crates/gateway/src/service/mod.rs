@@ -117,7 +117,7 @@ impl StreamService {
             route_map_cache: Default::default(),
             slow_log: Default::default(),
             retries: Default::default(),
-            guard: AccessGuard::new(&config.access),
+            guard: AccessGuard::with_metrics(&config.access, metrics.clone()),
             config,
             metrics,
             router,

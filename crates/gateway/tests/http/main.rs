@@ -18,6 +18,7 @@ mod permits;
 mod positions;
 mod reads;
 mod reconnects;
+mod resume_tickets;
 mod server;
 mod token_queue;
 mod write_delay;

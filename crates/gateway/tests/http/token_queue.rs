@@ -11,7 +11,7 @@ use tokio::io::AsyncWriteExt;
 use crate::client::{TEXT, connect_in_memory};
 use crate::server::{run_test_with_config, wait_until};
 
-fn create_issuer() -> TokenIssuer {
+pub fn create_issuer() -> TokenIssuer {
     TokenIssuer::parse(&TokenIssuer::generate_key()).unwrap()
 }
 
@@ -23,7 +23,7 @@ fn build_config(issuer: &TokenIssuer) -> GatewayConfig {
 }
 
 /// Returns the stream `s` with a token that no node has seen.
-fn build_target(issuer: &TokenIssuer, subject: &str) -> String {
+pub fn build_target(issuer: &TokenIssuer, subject: &str) -> String {
     let scope = Scope { selector: Selector::Stream("s".into()), actions: vec![Action::Read, Action::Write] };
     format!("s?token={}", issuer.sign_token(subject, &scope, u32::MAX.into()))
 }

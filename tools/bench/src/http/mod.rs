@@ -64,6 +64,7 @@ pub struct ResponseHead {
     pub status: u16,
     pub next_offset: HeaderValue,
     pub cursor: HeaderValue,
+    pub resume_ticket: HeaderValue,
     pub location: HeaderValue,
     pub entity_tag: HeaderValue,
     /// From `Retry-After-Ms`, or else from `Retry-After`.
@@ -83,6 +84,7 @@ impl ResponseHead {
             b":status" => self.status = parse_decimal(value).unwrap_or(0),
             b"stream-next-offset" => self.next_offset = HeaderValue::from_slice(value),
             b"stream-cursor" => self.cursor = HeaderValue::from_slice(value),
+            b"stream-resume-ticket" => self.resume_ticket = HeaderValue::from_slice(value),
             b"location" => self.location = HeaderValue::from_slice(value),
             b"etag" => self.entity_tag = HeaderValue::from_slice(value),
             b"retry-after" if self.retry_after_ms.is_none() => {

@@ -2,13 +2,14 @@
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use rand::Rng;
+use smallvec::SmallVec;
 use tailwater_sse::{SseParser, Syntax};
 
 use super::stream::{Stream, get_traffic_report};
 use super::verification::ReadCursor;
 use super::writer::MAX_IMMEDIATE_REDIRECTS;
 use super::{Attempt, MAINTENANCE_INTERVAL, RequestKind, SECOND, Timer, Worker};
-use crate::http::{Event, ReceiveMode, Request, RequestHandle, ResponseHead};
+use crate::http::{Event, HeaderValue, ReceiveMode, Request, RequestHandle, ResponseHead};
 use crate::options::{ReaderKind, Routing, Workload};
 use crate::record::RecordEntry;
 use crate::stream_key::{StreamKey, StreamKind};
@@ -20,6 +21,10 @@ const MAX_READ_TIMEOUT: u64 = 30 * SECOND;
 /// The probability that a stall check moves an idle tail off a silent endpoint, which spreads the reconnections over
 /// about ten seconds. A node that answers ends its tails by itself.
 const IDLE_FAILOVER_PROBABILITY: f64 = 0.05;
+/// A tail without bytes for this long is idle, as in the client libraries.
+const IDLE_TAIL_TIME: u64 = 10 * SECOND;
+/// After its connection has failed, an idle tail reconnects at a random time within this interval.
+const IDLE_RECONNECT_INTERVAL: u64 = 3 * SECOND;
 
 #[derive(Clone, Copy)]
 pub enum Purpose {
@@ -53,6 +58,12 @@ pub struct Reader {
     pub endpoint_index: u16,
     /// The value of that header, with `--signing-key`.
     authorization: Option<Box<str>>,
+    /// The latest `Stream-Resume-Ticket`, or empty.
+    resume_ticket: HeaderValue,
+    /// When it last received bytes of its stream, or else when it was added.
+    last_bytes_time: u64,
+    /// Whether its latest request, or the long-poll before that, has been accepted.
+    is_connected: bool,
     failure_count: u8,
     /// The consecutive timeouts of a tail without a response.
     timeout_count: u8,
@@ -127,6 +138,9 @@ impl Worker<'_> {
                 let subject = format!("reader-{}-{}", self.worker_index, attempt.serial);
                 format!("Bearer {}", tokens.sign_token(&subject, key.to_string())).into()
             }),
+            resume_ticket: HeaderValue::new(),
+            last_bytes_time: self.now,
+            is_connected: false,
             failure_count: 0,
             timeout_count: 0,
             expects_hold: false,
@@ -268,19 +282,40 @@ impl Worker<'_> {
         if !reader.cursor.cache_cursor.is_empty() && !live_query.is_empty() {
             write_query_value(path, "&cursor=", &reader.cursor.cache_cursor);
         }
-        let header = reader.authorization.as_ref().map(|value| ("authorization", value.as_bytes()));
-        let request =
-            Request { id, method: "GET", path, headers: header.as_slice(), body: &[], receive_mode };
+        let authorization = reader.authorization.as_deref().unwrap_or_default().as_bytes();
+        let headers: SmallVec<[_; 2]> =
+            [("authorization", authorization), ("stream-resume-ticket", &reader.resume_ticket)]
+                .into_iter()
+                .filter(|(_, value)| !value.is_empty())
+                .collect();
+        let request = Request { id, method: "GET", path, headers: &headers, body: &[], receive_mode };
         reader.endpoint_index = endpoint_index;
+        reader.is_connected &= self.run.workload.readers == ReaderKind::LongPoll;
         reader.handle = self.client.send_request(endpoint_index.into(), &request);
     }
 
     fn schedule_read_retry(&mut self, index: usize, retry_after_ms: Option<u32>) {
-        let attempt = self.end_attempt(index, ReadState::AwaitingRetry);
         let failure_count = self.readers[index].failure_count;
         self.readers[index].failure_count = failure_count.saturating_add(1);
         let retry_time = self.get_retry_time(failure_count, retry_after_ms);
+        self.retry_read_at(index, retry_time);
+    }
+
+    fn retry_read_at(&mut self, index: usize, retry_time: u64) {
+        let attempt = self.end_attempt(index, ReadState::AwaitingRetry);
+        self.readers[index].is_connected = false;
         self.set_timer(retry_time, Timer::RetryRead(attempt));
+    }
+
+    fn handle_connection_failure(&mut self, index: usize) {
+        let Reader { purpose, is_connected, last_bytes_time, .. } = self.readers[index];
+        let is_live = !matches!(purpose, Purpose::CatchUp { .. });
+        if is_live && is_connected && self.now >= last_bytes_time + IDLE_TAIL_TIME {
+            let retry_time = self.now + self.rng.random_range(0..IDLE_RECONNECT_INTERVAL);
+            self.retry_read_at(index, retry_time);
+        } else {
+            self.schedule_read_retry(index, None);
+        }
     }
 
     pub(super) fn handle_read_event(&mut self, attempt: Attempt, event: Event, data: &[u8]) {
@@ -290,6 +325,11 @@ impl Worker<'_> {
         let index = attempt.index as usize;
         let previous_position = self.readers[index].cursor.committed_position;
         let violation_kind = if matches!(event, Event::Head(_)) { "missing_stream" } else { "wrong_read" };
+        if let Event::Head(head) = &event
+            && !head.resume_ticket.is_empty()
+        {
+            self.readers[index].resume_ticket.clone_from(&head.resume_ticket);
+        }
         let result = match event {
             Event::Head(head) if matches!(head.status, 200 | 204) => {
                 self.begin_response(index, head);
@@ -300,7 +340,7 @@ impl Worker<'_> {
             Event::End => self.end_response(index),
             Event::Failed(error) => {
                 self.handle_transport_error("read", self.readers[index].endpoint_index, error);
-                self.schedule_read_retry(index, None);
+                self.handle_connection_failure(index);
                 Ok(())
             }
         };
@@ -320,6 +360,7 @@ impl Worker<'_> {
     fn begin_response(&mut self, index: usize, head: ResponseHead) {
         let reader = &mut self.readers[index];
         (reader.waiting_since, reader.timeout_count, reader.expects_hold) = (0, 0, false);
+        reader.is_connected = true;
         let is_catch_up = matches!(reader.purpose, Purpose::CatchUp { .. });
         if !is_catch_up && std::mem::take(&mut reader.is_pending) {
             self.pending_reader_count -= 1;
@@ -342,7 +383,7 @@ impl Worker<'_> {
         let previous_position = self.readers[index].cursor.received_position;
         self.verify_body(index, bytes)?;
         if self.readers[index].cursor.received_position > previous_position {
-            self.readers[index].waiting_since = 0;
+            (self.readers[index].waiting_since, self.readers[index].last_bytes_time) = (0, self.now);
             self.record_first_byte(index);
         }
         Ok(())

@@ -1,0 +1,117 @@
+//! Resume tickets in headers and in event IDs.
+
+use std::sync::Arc;
+
+use serde_json::json;
+use tailwater_access::{KeySet, SharedKeys, TokenIssuer, rotate_keys};
+use tailwater_gateway::GatewayConfig;
+
+use crate::client::TEXT;
+use crate::server::{TestServer, run_test_with_config, wait_until};
+use crate::token_queue::{build_target, create_issuer};
+
+const TICKET_HEADER: &str = "stream-resume-ticket";
+
+/// A node's key file, with a secret and the public key of `issuer`.
+struct KeyFile {
+    issuer: TokenIssuer,
+    text: String,
+    keys: Arc<SharedKeys>,
+}
+
+impl KeyFile {
+    /// Adds a secret, which also empties the token cache, as on another node.
+    fn rotate_secret(&mut self, kept_secret_count: usize) {
+        self.text = rotate_keys(Some(self.text.as_bytes()), kept_secret_count).unwrap();
+        self.keys.replace_keys(KeySet::parse(self.text.as_bytes()).unwrap());
+    }
+}
+
+/// Runs `test` with the stream `s`, which has the text `a`.
+fn run_ticket_test(test: impl AsyncFnOnce(TestServer, KeyFile)) {
+    let issuer = create_issuer();
+    let text =
+        rotate_keys(Some(json!({ "keys": [issuer.build_public_key()] }).to_string().as_bytes()), 0).unwrap();
+    let (keys, mut config) =
+        (SharedKeys::new(KeySet::parse(text.as_bytes()).unwrap()), GatewayConfig::default());
+    config.access.keys = Some(keys.clone());
+    run_test_with_config(config, async |server| {
+        server.create_http1_client().create_stream(&build_target(&issuer, "writer"), &[TEXT], "a").await;
+        test(server, KeyFile { issuer, text, keys }).await;
+    });
+}
+
+/// Returns the numbers of signature checks, accepted tickets and rejected tickets.
+fn get_counts(server: &TestServer) -> [u64; 3] {
+    let metrics = server.gateway.get_metrics();
+    [&metrics.queued_verifications, &metrics.accepted_tickets, &metrics.rejected_tickets]
+        .map(|metric| metric.get_value())
+}
+
+#[test]
+fn skip_the_signature_check_of_each_kind_of_read() {
+    run_ticket_test(async |server, mut key_file| {
+        let (client, target) = (server.create_http2_client().await, build_target(&key_file.issuer, "reader"));
+        let ticket = client.send_get(&target).await.get_header(TICKET_HEADER).unwrap().to_owned();
+        let requests = [
+            ("GET", target.clone(), ""),
+            ("HEAD", target.clone(), ""),
+            ("GET", format!("{target}&offset=-1&live=long-poll"), ""),
+            ("GET", format!("{target}&offset=-1&live=sse"), ""),
+            ("POST", format!("/v1/read{}&live=sse", &target[1..]), r#"{"stream":"s","offset":"-1"}"#),
+        ];
+        for (method, target, body) in &requests {
+            key_file.rotate_secret(usize::MAX);
+            let reply = client.send(method, target, &[(TICKET_HEADER, &ticket)], body).await;
+            assert_eq!(
+                (reply.get_status(), reply.get_header(TICKET_HEADER)),
+                (200, Some(&*ticket)),
+                "{target}"
+            );
+        }
+        assert_eq!(get_counts(&server), [2, requests.len() as u64, 0]);
+    });
+}
+
+#[test]
+fn grant_nothing_for_a_ticket_and_ignore_a_wrong_one() {
+    run_ticket_test(async |server, mut key_file| {
+        let (client, target) = (server.create_http2_client().await, build_target(&key_file.issuer, "reader"));
+        let ticket = client.send_get(&target).await.get_header(TICKET_HEADER).unwrap().to_owned();
+        key_file.rotate_secret(1);
+        for (target, code) in [
+            ("s".into(), "token_missing"),
+            (build_target(&create_issuer(), "reader"), "token_invalid"),
+            (format!("other{}", &target[1..]), "token_insufficient"),
+        ] {
+            let reply = client.send("GET", &target, &[(TICKET_HEADER, &ticket)], "").await;
+            assert_eq!(reply.get_header(TICKET_HEADER), None);
+            reply.assert_problem(401, code).await;
+        }
+        for wrong_ticket in [&*ticket, "", "not a ticket"] {
+            let target = build_target(&key_file.issuer, "other");
+            let reply = client.send("GET", &target, &[(TICKET_HEADER, wrong_ticket)], "").await;
+            assert_eq!(reply.get_status(), 200);
+            assert_ne!(reply.get_header(TICKET_HEADER).unwrap(), ticket);
+        }
+        assert_eq!(get_counts(&server), [6, 1, 2]);
+    });
+}
+
+#[test]
+fn make_a_long_poll_retry_once_the_secret_of_its_ticket_is_removed() {
+    run_ticket_test(async |server, mut key_file| {
+        let (client, target) = (server.create_http2_client().await, build_target(&key_file.issuer, "reader"));
+        let ticket = client.send_get(&target).await.get_header(TICKET_HEADER).unwrap().to_owned();
+        key_file.rotate_secret(1);
+        let poll_target = format!("{target}&offset=1&live=long-poll");
+        let send_poll = async || client.send("GET", &poll_target, &[(TICKET_HEADER, &ticket)], "").await;
+        let (reply, ()) = tokio::join!(send_poll(), async {
+            wait_until(|| get_counts(&server)[1] == 1).await;
+            key_file.rotate_secret(0);
+            client.append_bytes(&build_target(&key_file.issuer, "writer"), &[TEXT], "b").await;
+        });
+        reply.assert_problem(503, "overloaded").await;
+        assert_eq!(send_poll().await.read_body().await, "b");
+    });
+}
