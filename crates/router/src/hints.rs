@@ -45,6 +45,7 @@ impl RouterHandle {
     /// Replaces the route map.
     pub fn set_route_map(&self, route_map: Arc<RouteMap>) {
         self.update_router(|router| {
+            router.requests.set_followers(&route_map);
             let own_node = router.requests.config.node_id;
             let nodes = (route_map.nodes.iter().filter(|(node, route)| route.is_ready || **node == own_node))
                 .map(|(&node, route)| {
@@ -81,7 +82,7 @@ impl RouterHandle {
     pub fn find_hint(&self, group: GroupId) -> Option<Rc<RouteHint>> {
         self.inspect_router(|router| {
             let (requests, nodes) = (&router.requests, &router.hints.nodes);
-            let leader = requests.find_leader(group).and_then(|leader| nodes.get(&leader));
+            let leader = requests.find_hinted_leader(group).and_then(|leader| nodes.get(&leader));
             leader.or_else(|| nodes.get(&requests.config.node_id)).cloned()
         })
     }

@@ -1,10 +1,10 @@
-//! Routes one worker's requests to group leaders, and shares subscriptions among its tails.
+//! Routes one worker's requests to their groups' replicas, and shares subscriptions among its tails.
 //!
 //! The router performs no I/O and reads no clock. The node passes messages, link resets and time to
 //! a [`RouterHandle`] and flushes its output; the gateway's tasks, on the same thread, await its
 //! futures and poll its [`Tail`]s.
 //!
-//! `requests` finds leaders, retries and detects silent nodes. `tails` holds the subscriptions, and borrows
+//! `requests` finds leaders, chooses followers for reads, retries and detects silent nodes. `tails` holds the subscriptions, and borrows
 //! `requests` for the reads that open, refresh and catch up tails. `procedures` builds forks, purges and
 //! listings from several requests.
 

@@ -87,6 +87,7 @@ impl Router {
                 let is_final = !matches!(*reply, Reply::Loading | Reply::ColdPage { .. });
                 match (is_final.then(|| requests.abandoned_subscribes.remove(&request_id)).flatten(), *reply)
                 {
+                    // An idle stream has no push that would end the subscription of an abandoned read.
                     (Some(group), Reply::Read(Ok(page))) => {
                         self.tails.unsubscribe_if_unused(
                             requests,

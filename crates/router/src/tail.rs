@@ -95,7 +95,8 @@ impl Tail {
         self.handle.inspect_router(|router| {
             100 * router.hints.get_node_count() > (100 + ROTATION_GROWTH_PERCENT) * self.ready_node_count
                 && router.requests.now >= self.opened_at + MIN_ROTATION_AGE
-                && router.tails.get_reader_leader(self.slot) != router.requests.config.node_id
+                && router.requests.find_leader(router.tails.get_reader_group(self.slot))
+                    != Some(router.requests.config.node_id)
                 && router.tails.claim_rotation(tail_count)
         })
     }

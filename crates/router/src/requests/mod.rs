@@ -4,6 +4,7 @@ mod cold_waits;
 mod credits;
 mod delays;
 mod fair_queue;
+mod followers;
 mod offers;
 mod peers;
 mod prefetch;
@@ -24,8 +25,8 @@ use slab::Slab;
 use tailwater_types::limits::SMALL_BODY_BYTES;
 use tailwater_types::{
     AttemptId, ClientId, ClusterVersion, GroupId, IncarnationCondition, Message, NodeId, Operation, Query,
-    ReadRequest, ReadResult, Request, RequestClass, RequestContext, SessionTag, StreamCommand, StreamName,
-    UnixMillis,
+    ReadRequest, ReadResult, ReadStart, Request, RequestClass, RequestContext, SessionTag, StreamCommand,
+    StreamName, UnixMillis,
 };
 
 use self::cold_waits::ColdMemory;
@@ -33,6 +34,7 @@ pub use self::credits::ClientClass;
 use self::credits::Credits;
 use self::delays::DelayedStreams;
 pub use self::delays::MIN_REPORTED_WAIT;
+use self::followers::{FOLLOWER_ATTEMPT_TIMEOUT, Followers};
 use self::peers::Peers;
 use self::read_admission::ReadAdmission;
 pub(crate) use self::results::RequestOutput;
@@ -43,12 +45,12 @@ use crate::tails::TailRead;
 use crate::{RouteError, RouterConfig, UnavailableCause};
 
 /// A request is retried for this long.
-const REQUEST_TIMEOUT: Millis = 20_000;
+pub(crate) const REQUEST_TIMEOUT: Millis = 20_000;
 /// The backstop for a lost attempt on a responsive node. It doubles with each timeout.
 const FIRST_ATTEMPT_TIMEOUT: Millis = 3_000;
 /// A write's first attempt also gets the time to replicate its bytes beyond 1 MiB at this rate, because a copy adds to a slow link's backlog.
 const MIN_BYTES_PER_MILLISECOND: usize = 1 << 10;
-pub(crate) const MAX_ATTEMPT_TIMEOUT: Millis = 12_000;
+const MAX_ATTEMPT_TIMEOUT: Millis = 12_000;
 /// A request ID is the attempt number followed by this many bits of slot index.
 const SLOT_BITS: u32 = 20;
 /// The other half of the slots is for probes and refreshes, which are not subject to admission.
@@ -94,6 +96,8 @@ pub(crate) struct Attempt {
     /// Increases with each attempt of this router.
     pub number: u64,
     deadline: Millis,
+    /// Whether it is a [`Request::ReplicaRead`] to a presumed follower.
+    is_at_follower: bool,
 }
 
 enum State {
@@ -111,6 +115,7 @@ struct Entry {
     group: GroupId,
     /// The submission order.
     sequence: u64,
+    /// Every read is a [`Request::Read`] here.
     request: Request,
     /// As it was at the submission.
     context: RequestContext,
@@ -128,6 +133,8 @@ struct Entry {
     awaits_grant: bool,
     /// Whether a leader has reported that this request waits for the object store.
     is_cold: bool,
+    /// False for a read that may still try a follower.
+    needs_leader: bool,
     /// Whether the router has added the write's condition, which its client therefore does not know.
     has_implicit_condition: bool,
     /// What the current attempt takes of its node's credit.
@@ -167,6 +174,7 @@ pub(crate) struct Requests {
     /// Indexed by group.
     routes: Vec<Route>,
     searches: BTreeMap<GroupId, Search>,
+    followers: Followers,
     reserved_bytes: usize,
     reads: ReadAdmission,
     cold_memory: ColdMemory,
@@ -214,6 +222,7 @@ impl Requests {
             results: Results::default(),
             routes: Vec::new(),
             searches: BTreeMap::new(),
+            followers: Followers::default(),
             reserved_bytes: 0,
             reads: ReadAdmission::default(),
             cold_memory: ColdMemory::default(),
@@ -343,9 +352,16 @@ impl Requests {
     }
 
     /// Submits a read without admission. The caller bounds the number of such reads.
-    pub fn submit_paced_read(&mut self, group: GroupId, read: ReadRequest, owner: TailRead) {
+    pub fn submit_paced_read(
+        &mut self,
+        group: GroupId,
+        read: ReadRequest,
+        needs_leader: bool,
+        owner: TailRead,
+    ) {
         let slot =
             self.insert_entry(group, Request::Read(read), RequestContext::default(), Owner::Tails(owner), 0);
+        self.entries[slot].needs_leader |= needs_leader;
         self.dispatch_request(slot);
     }
 
@@ -370,6 +386,9 @@ impl Requests {
         byte_count: usize,
     ) -> usize {
         self.last_sequence += 1;
+        // A pinned read belongs to a fork, whose other steps need the leader.
+        let needs_leader =
+            !matches!(&request, Request::Read(read) if !matches!(read.start, ReadStart::Pinned(_)));
         let slot = self.entries.insert(Entry {
             group,
             sequence: self.last_sequence,
@@ -385,6 +404,7 @@ impl Requests {
             is_parked: false,
             awaits_grant: false,
             is_cold: false,
+            needs_leader,
             has_implicit_condition: false,
             credit_unit_count: 0,
             last_attempt: (self.config.node_id, self.now),
@@ -427,8 +447,13 @@ impl Requests {
         }
     }
 
-    /// Sends a waiting request to the presumed leader, or queues it until one is found.
+    /// Sends a waiting request to a follower or the presumed leader, or queues it until a leader is found.
     fn dispatch_request(&mut self, slot: usize) {
+        let Entry { group, needs_leader, .. } = self.entries[slot];
+        if !needs_leader && let Some(follower) = self.choose_follower(group) {
+            let attempt = self.begin_attempt(slot, follower, true);
+            return self.send_request(slot, attempt);
+        }
         let entry = &self.entries[slot];
         match self.routes[entry.group.0 as usize].leader {
             Some(leader) if matches!(entry.request, Request::Write(_)) => self.dispatch_write(slot, leader),
@@ -445,20 +470,27 @@ impl Requests {
                 command.session = Some(tag);
             }
         }
-        self.last_attempt_number += 1;
-        let entry = &mut self.entries[slot];
-        let attempt =
-            Attempt { node, number: self.last_attempt_number, deadline: self.now + entry.attempt_timeout };
-        entry.state = State::InFlight(attempt);
-        entry.last_attempt = (node, self.now);
-        self.peers.add_attempt(node, self.now);
+        let attempt = self.begin_attempt(slot, node, false);
         if !self.offer_write(slot, attempt) {
             self.send_request(slot, attempt);
         }
     }
 
     #[inline]
-    fn send_request(&mut self, slot: usize, Attempt { node, number, .. }: Attempt) {
+    fn begin_attempt(&mut self, slot: usize, node: NodeId, is_at_follower: bool) -> Attempt {
+        self.last_attempt_number += 1;
+        let entry = &mut self.entries[slot];
+        let timeout = if is_at_follower { FOLLOWER_ATTEMPT_TIMEOUT } else { entry.attempt_timeout };
+        let attempt =
+            Attempt { node, number: self.last_attempt_number, deadline: self.now + timeout, is_at_follower };
+        entry.state = State::InFlight(attempt);
+        entry.last_attempt = (node, self.now);
+        self.peers.add_attempt(node, self.now);
+        attempt
+    }
+
+    #[inline]
+    fn send_request(&mut self, slot: usize, Attempt { node, number, is_at_follower, .. }: Attempt) {
         let entry = &self.entries[slot];
         let remaining_time = Duration::from_millis(entry.deadline.saturating_sub(self.now));
         let message = Message::Request {
@@ -466,7 +498,10 @@ impl Requests {
             worker: self.config.worker,
             request_id: build_request_id(number, slot),
             context: entry.context.limit_remaining_time(remaining_time),
-            request: Box::new(entry.request.clone()),
+            request: Box::new(match &entry.request {
+                Request::Read(read) if is_at_follower => Request::ReplicaRead(read.clone()),
+                request => request.clone(),
+            }),
         };
         self.outgoing.push((node, message));
     }

@@ -1,7 +1,10 @@
 //! Divides the router's memory among reads. See `journal/read-admission.md`.
 //!
-//! A read that finds no memory waits in a queue, in which clients take turns. Cold requests count as reads. They
+//! A read that finds no memory waits in a queue, in which clients take turns. The fetches of open tails have a queue of
+//! their own, so that they do not wait for tails that are being opened. Cold requests count as reads. They
 //! leave a part of the memory to hot ones, and all reads leave a part to writes.
+
+use std::collections::VecDeque;
 
 use tailwater_types::limits::{MAX_READ_PAGE_BYTES, SMALL_BODY_BYTES};
 use tailwater_types::{ReadRequest, Request, RequestClass, RequestContext};
@@ -9,6 +12,7 @@ use tailwater_types::{ReadRequest, Request, RequestClass, RequestContext};
 use super::fair_queue::FairQueue;
 use super::{Entry, MAX_ADMITTED_COUNT, Owner, REQUEST_OVERHEAD_BYTES, Requests, State};
 use crate::config::Millis;
+use crate::tails::TailRead;
 use crate::{RouteError, UnavailableCause};
 
 /// The page size limit of a read that waits for a leader.
@@ -28,6 +32,24 @@ pub(super) struct ReadAdmission {
     pub(super) reserved_bytes: usize,
     /// The slot and the sequence number of each read in [`State::Queued`], and of some that have ended.
     queue: FairQueue<(usize, u64)>,
+    /// Like `queue`, for fetches. The two queues take turns.
+    fetch_queue: VecDeque<(usize, u64)>,
+    is_fetch_turn: bool,
+}
+
+impl ReadAdmission {
+    fn get_queued_count(&self) -> usize {
+        self.queue.get_length() + self.fetch_queue.len()
+    }
+
+    fn pop_queued_read(&mut self) -> Option<(usize, u64)> {
+        self.is_fetch_turn = !self.is_fetch_turn;
+        if self.queue.is_empty() || (self.is_fetch_turn && !self.fetch_queue.is_empty()) {
+            self.fetch_queue.pop_front()
+        } else {
+            self.queue.pop_item(|_| false, |_| false)
+        }
+    }
 }
 
 impl Entry {
@@ -53,19 +75,22 @@ impl Requests {
             RequestClass::InitialRead => self.get_budget_share(QUEUE_PERCENT) / REQUEST_OVERHEAD_BYTES,
             _ => usize::MAX,
         };
-        if self.reads.queue.get_length() > max_queue_length.min(MAX_ADMITTED_COUNT / 2) {
+        if self.reads.get_queued_count() > max_queue_length.min(MAX_ADMITTED_COUNT / 2) {
             if read.renews_ttl {
                 self.record_refusal(&read.name, false);
             }
             return Err(RouteError::Unavailable(UnavailableCause::Overloaded));
         }
-        let must_wait = !self.reads.queue.is_empty() || !self.has_memory_for_read();
+        let must_wait = self.reads.get_queued_count() > 0 || !self.has_memory_for_read();
         let slot = self.insert_entry(group, Request::Read(read), context, owner, 0);
         if must_wait {
             let entry = &mut self.entries[slot];
             let deadline = entry.deadline.min(self.now + context.get_max_queue_time().as_millis() as Millis);
             entry.state = State::Queued { deadline };
-            self.reads.queue.push_item(context.client_id.0, (slot, entry.sequence));
+            match entry.owner {
+                Owner::Tails(TailRead::Fetch(..)) => self.reads.fetch_queue.push_back((slot, entry.sequence)),
+                _ => self.reads.queue.push_item(context.client_id.0, (slot, entry.sequence)),
+            }
         } else {
             self.start_read(slot);
         }
@@ -74,12 +99,12 @@ impl Requests {
 
     /// Returns whether [`Self::start_queued_reads`] has work.
     pub fn has_startable_reads(&self) -> bool {
-        !self.reads.queue.is_empty() && self.has_memory_for_read()
+        self.reads.get_queued_count() > 0 && self.has_memory_for_read()
     }
 
     pub fn start_queued_reads(&mut self) {
         while self.has_startable_reads()
-            && let Some((slot, sequence)) = self.reads.queue.pop_item(|_| false, |_| false)
+            && let Some((slot, sequence)) = self.reads.pop_queued_read()
         {
             let Some(entry) = self.entries.get(slot).filter(|entry| entry.sequence == sequence) else {
                 continue;

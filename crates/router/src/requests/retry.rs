@@ -1,15 +1,16 @@
 //! What follows an attempt: a result or another attempt.
 //!
-//! Only an attempt that is lost or has missed the leader is repeated. A refusal is final, and the client paces its retry.
+//! Only an attempt that is lost or has missed the leader is repeated. A leader's refusal is final, and the client paces its retry.
 
 use std::time::Duration;
 
 use tailwater_types::{
     IncarnationCondition, LeaderFeedback, NodeId, Operation, Outcome, Reply, Request, StreamCommand,
-    StreamError, StreamName, Unavailability,
+    StreamError, StreamName, Unavailability, UseLeaderCause,
 };
 
 use super::credits::CREDIT_TIMEOUT;
+use super::followers::find_fallback_cause;
 use super::{
     Attempt, ClientClass, Entry, FIRST_ATTEMPT_TIMEOUT, MAX_ATTEMPT_TIMEOUT, Owner, RequestTiming, Requests,
     SLOT_BITS, State, build_request_id,
@@ -87,6 +88,12 @@ impl Requests {
             }
         };
         let (group, is_write) = (entry.group, matches!(entry.request, Request::Write(_)));
+        if attempt.is_at_follower
+            && let Some(cause) = find_fallback_cause(&reply)
+        {
+            self.end_attempt(slot);
+            return self.fall_back_to_leader(slot, cause);
+        }
         match reply {
             Reply::Granted(_) => self.send_granted_write(slot, attempt),
             Reply::Parked => {
@@ -96,7 +103,7 @@ impl Requests {
             Reply::Loading | Reply::ColdPage { .. } if matches!(entry.owner, Owner::Probe(_)) => {
                 self.send_cancellation(slot);
                 self.remove_entry(slot);
-                self.confirm_leader(group, sender);
+                self.confirm_leader(group, attempt);
             }
             Reply::Loading => {
                 let entry = &mut self.entries[slot];
@@ -118,18 +125,18 @@ impl Requests {
                 }
                 self.routes[group.0 as usize].known_index = index;
                 self.end_attempt(slot);
-                self.confirm_leader(group, sender);
+                self.confirm_leader(group, attempt);
                 self.receive_outcome(slot, outcome, feedback);
             }
             Reply::Read(result) if matches!(entry.request, Request::Read(_)) => {
                 self.end_attempt(slot);
                 self.finish_read(slot, Ok((result, attempt)));
-                self.confirm_leader(group, sender);
+                self.confirm_leader(group, attempt);
             }
             Reply::Answer(answer) if matches!(entry.request, Request::Query(_)) => {
                 self.end_attempt(slot);
                 self.finish_client_request(slot, Ok(*answer));
-                self.confirm_leader(group, sender);
+                self.confirm_leader(group, attempt);
             }
             Reply::Refused(refusal) => {
                 if is_write && refusal == Unavailability::Overloaded {
@@ -140,7 +147,7 @@ impl Requests {
                     );
                 }
                 self.fail_request(slot, convert_refusal(refusal));
-                self.confirm_leader(group, sender);
+                self.confirm_leader(group, attempt);
             }
             Reply::NotLeader { leader, term, voters } => {
                 self.end_attempt(slot);
@@ -225,6 +232,9 @@ impl Requests {
 
     fn retry_lost_attempt(&mut self, slot: usize) {
         let Some(attempt) = self.abandon_attempt(slot) else { return };
+        if attempt.is_at_follower {
+            return self.fall_back_to_leader(slot, UseLeaderCause::Replica);
+        }
         let entry = &self.entries[slot];
         if !matches!(entry.owner, Owner::Probe(_)) {
             self.routes[entry.group.0 as usize].clear_leader(attempt.node);
@@ -290,7 +300,9 @@ impl Requests {
                 };
                 self.abort_request(slot, RouteError::Unavailable(cause));
             } else {
-                entry.attempt_timeout = (2 * entry.attempt_timeout).min(MAX_ATTEMPT_TIMEOUT);
+                if !matches!(entry.state, State::InFlight(Attempt { is_at_follower: true, .. })) {
+                    entry.attempt_timeout = (2 * entry.attempt_timeout).min(MAX_ATTEMPT_TIMEOUT);
+                }
                 self.cancel_attempt(slot);
                 self.retry_lost_attempt(slot);
             }

@@ -26,6 +26,8 @@ pub(super) struct Search {
 pub(super) struct Route {
     /// The presumed leader.
     pub leader: Option<NodeId>,
+    /// Whether the last answer came from a follower that does not report changes of the leader to this router.
+    pub may_be_outdated: bool,
     /// The highest term in any hint.
     pub term: Term,
     /// The desired placement.
@@ -35,6 +37,8 @@ pub(super) struct Route {
     /// The nodes with an outstanding probe.
     pub probed_nodes: NodeList,
     pub next_round_time: Millis,
+    /// Until then, reads go to the leader.
+    pub follower_retry_time: Millis,
     /// Unfinished writes.
     pub write_count: u32,
     /// An applied log index.

@@ -7,7 +7,7 @@
 use tailwater_types::{GroupId, LeaderHint, NodeId, NodeList, ReadRequest, ReadStart, Request, Term};
 
 use super::route::{Search, WaitingRequest};
-use super::{FIRST_ATTEMPT_TIMEOUT, Owner, Requests, State};
+use super::{Attempt, FIRST_ATTEMPT_TIMEOUT, Owner, Requests, State};
 use crate::config::Millis;
 use crate::{RouteError, UnavailableCause};
 
@@ -176,11 +176,13 @@ impl Requests {
         }
     }
 
-    /// Records that `node` has answered a request as the leader.
-    pub(super) fn confirm_leader(&mut self, group: GroupId, node: NodeId) {
+    /// Records that `attempt` was answered, which only a leader does unless it went to a follower.
+    pub(super) fn confirm_leader(&mut self, group: GroupId, attempt: Attempt) {
         let route = &mut self.routes[group.0 as usize];
-        if route.leader.is_none() {
-            route.leader = Some(node);
+        route.may_be_outdated =
+            attempt.is_at_follower && (attempt.node != self.config.node_id || route.leader.is_none());
+        if route.leader.is_none() && !attempt.is_at_follower {
+            route.leader = Some(attempt.node);
             self.release_waiters(group);
         }
     }

@@ -1,22 +1,25 @@
-//! Which node pushes to which subscription.
+//! Which node pushes to which subscription. That can be any replica, whatever its role.
 //!
-//! The reply to a subscribing read does not prove that the leader still pushes: an `Unsubscribe`, a
+//! The reply to a subscribing read does not prove that its sender still pushes: an `Unsubscribe`, a
 //! deletion or a `SubscriptionsLost` can fall between the read and its reply. Each of these records
 //! the latest attempt number, and only a later attempt attaches a subscription. An `Unsubscribe` can even
-//! take effect after a later attempt, if the path has changed, so the leader reports each one that does.
+//! take effect after a later attempt, if the path has changed, so the replica reports each one that does.
+//!
+//! A subscription follows the latest reply. Any other node that pushes to it is a *stray*, which gets an `Unsubscribe`.
+//! Its events are committed too, and so are used.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
-use tailwater_types::{GroupId, Message, NodeId};
+use tailwater_types::{Expiry, GroupId, Message, NodeId};
 
 use super::subscription::Subscription;
 use super::{RETAINED_CAPACITY, StreamKey, Tails, shrink_sparse_map};
 use crate::config::Millis;
-use crate::requests::{Attempt, MAX_ATTEMPT_TIMEOUT, Requests};
+use crate::requests::{Attempt, REQUEST_TIMEOUT, Requests};
 
-/// An ending is remembered until every earlier attempt has ended.
-const ENDING_RETENTION: Millis = MAX_ATTEMPT_TIMEOUT + 1_000;
+/// An ending is remembered until every earlier attempt has ended. A cold one can last as long as its request.
+const ENDING_RETENTION: Millis = REQUEST_TIMEOUT + 1_000;
 const MAX_DETACHMENTS_PER_SLICE: usize = 1024;
 
 /// A subscription's position in a list. It is void once that list has been lost.
@@ -24,6 +27,15 @@ const MAX_DETACHMENTS_PER_SLICE: usize = 1024;
 pub(super) struct Attachment {
     list_id: u32,
     index: u32,
+}
+
+/// The subscriptions that earlier attempts may have made, and that have ended.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Ending {
+    /// Those of one stream on all nodes. Without a [`Subscription`], their pushes are lost.
+    Stream(StreamKey),
+    StreamOnNode(StreamKey, NodeId),
+    GroupOnNode(GroupId, NodeId),
 }
 
 /// The subscriptions that one node pushes to in one group.
@@ -38,18 +50,16 @@ pub(super) struct Attachments {
     last_list_id: u32,
     /// Lists whose subscriptions are yet to be queued for a refresh. Their slots may be stale.
     lost_lists: Vec<AttachmentList>,
-    /// The latest attempt number when each group last reported `SubscriptionsLost`.
-    group_losses: FxHashMap<GroupId, u64>,
-    /// The latest attempt number when each stream's subscription last ended.
-    endings: FxHashMap<StreamKey, u64>,
-    ending_expiries: VecDeque<(Millis, StreamKey, u64)>,
+    /// The latest attempt number when each ending last occurred.
+    endings: FxHashMap<Ending, u64>,
+    ending_expiries: VecDeque<(Millis, Ending, u64)>,
 }
 
 impl Attachments {
     pub fn expire_endings(&mut self, now: Millis) {
-        while let Some((_, stream, number)) = self.ending_expiries.pop_front_if(|(time, ..)| *time <= now) {
-            if self.endings.get(&stream) == Some(&number) {
-                self.endings.remove(&stream);
+        while let Some((_, ending, number)) = self.ending_expiries.pop_front_if(|(time, ..)| *time <= now) {
+            if self.endings.get(&ending) == Some(&number) {
+                self.endings.remove(&ending);
             }
         }
         shrink_sparse_map(&mut self.endings);
@@ -79,14 +89,29 @@ impl Attachments {
     }
 
     pub fn is_superseded(&self, stream: StreamKey, attempt: Attempt) -> bool {
-        let last_loss = self.group_losses.get(&stream.group).max(self.endings.get(&stream));
-        last_loss.is_some_and(|number| attempt.number <= *number)
+        let endings = [
+            Ending::Stream(stream),
+            Ending::StreamOnNode(stream, attempt.node),
+            Ending::GroupOnNode(stream.group, attempt.node),
+        ];
+        endings.iter().any(|ending| self.endings.get(ending).is_some_and(|number| attempt.number <= *number))
     }
 }
 
+fn send_unsubscribe(requests: &mut Requests, node: NodeId, stream: StreamKey, last_request_id: u64) {
+    let (StreamKey { group, stream_id }, worker) = (stream, requests.config.worker);
+    requests.outgoing.push((node, Message::Unsubscribe { group, worker, stream_id, last_request_id }));
+}
+
 impl Tails {
-    /// Handles the success of a subscribing read.
-    pub(super) fn attach_subscription(&mut self, requests: &mut Requests, slot: usize, attempt: Attempt) {
+    /// Handles the success of a subscribing read, which has returned `expiry`.
+    pub(super) fn attach_subscription(
+        &mut self,
+        requests: &mut Requests,
+        slot: usize,
+        attempt: Attempt,
+        expiry: Expiry,
+    ) {
         let subscription = &self.subscriptions[slot];
         let is_attached = self.attachments.find_list(subscription).is_some();
         if subscription.is_deleted || (is_attached && subscription.node == attempt.node) {
@@ -94,13 +119,22 @@ impl Tails {
         }
         self.detach_subscription(requests, slot);
         let subscription = &mut self.subscriptions[slot];
-        if self.attachments.is_superseded(subscription.get_stream_key(), attempt) {
+        let (stream, previous_node) = (subscription.get_stream_key(), subscription.node);
+        subscription.node = attempt.node;
+        if previous_node != attempt.node {
+            self.unsubscribe_stray(requests, previous_node, stream);
+        }
+        if self.attachments.is_superseded(stream, attempt) {
             return self.request_refresh(slot);
         }
-        subscription.node = attempt.node;
+        let subscription = &mut self.subscriptions[slot];
         subscription.attachment =
             Some(self.attachments.add_subscription(attempt.node, subscription.group, slot));
         requests.peers.add_subscription(attempt.node, self.now);
+        // `previous_node` may not have reported a change yet, and `attempt.node` reports only later ones.
+        if std::mem::replace(&mut subscription.info.expiry, expiry) != expiry {
+            self.schedule_renewal(requests, slot);
+        }
     }
 
     pub(super) fn detach_subscription(&mut self, requests: &mut Requests, slot: usize) {
@@ -117,23 +151,53 @@ impl Tails {
         requests.peers.remove_subscriptions(node, 1);
     }
 
-    pub(super) fn record_ending(&mut self, requests: &Requests, stream: StreamKey) {
+    pub(super) fn record_ending(&mut self, requests: &Requests, ending: Ending) {
         let number = requests.get_last_attempt_number();
-        if self.attachments.endings.insert(stream, number) != Some(number) {
-            self.attachments.ending_expiries.push_back((self.now + ENDING_RETENTION, stream, number));
+        if self.attachments.endings.insert(ending, number) != Some(number) {
+            self.attachments.ending_expiries.push_back((self.now + ENDING_RETENTION, ending, number));
         }
     }
 
-    pub(super) fn send_unsubscribe(&mut self, requests: &mut Requests, node: NodeId, stream: StreamKey) {
-        self.record_ending(requests, stream);
-        let StreamKey { group, stream_id } = stream;
-        let (worker, last_request_id) = (requests.config.worker, requests.get_last_request_id());
-        let message = Message::Unsubscribe { group, worker, stream_id, last_request_id };
-        requests.outgoing.push((node, message));
+    /// Ends what `node` holds for `stream`, unless the stream's subscription relies on it.
+    pub fn unsubscribe_if_unused(&mut self, requests: &mut Requests, node: NodeId, stream: StreamKey) {
+        match self.find_subscription(stream) {
+            None => {
+                self.record_ending(requests, Ending::Stream(stream));
+                send_unsubscribe(requests, node, stream, requests.get_last_request_id());
+            }
+            Some(slot) if self.subscriptions[slot].node != node => {
+                self.unsubscribe_stray(requests, node, stream)
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Before `ClusterVersion::REPLICA_READS`, a stray is a former leader, which drops its subscriptions itself.
+    fn unsubscribe_stray(&mut self, requests: &mut Requests, node: NodeId, stream: StreamKey) {
+        if requests.has_replica_reads() {
+            self.record_ending(requests, Ending::StreamOnNode(stream, node));
+            // The stream still has readers, so this names no request, and releases no TTL hold.
+            send_unsubscribe(requests, node, stream, 0);
+        }
+    }
+
+    /// Handles the origin of an append that `sender` has pushed to the subscription in `slot`.
+    #[inline]
+    pub(super) fn check_push_sender(&mut self, requests: &mut Requests, slot: usize, sender: NodeId) {
+        let subscription = &self.subscriptions[slot];
+        if subscription.node == sender {
+            // Only active streams leave a slow or stopping follower. The others leave when it fails.
+            if requests.is_unready_follower(subscription.group, sender) {
+                self.request_refresh(slot);
+            }
+        } else if !subscription.is_refreshing && !self.join_queues.contains_key(&subscription.name) {
+            // Otherwise the push may precede the reply that moves the subscription to `sender`.
+            self.unsubscribe_stray(requests, sender, subscription.get_stream_key());
+        }
     }
 
     pub fn handle_subscriptions_lost(&mut self, requests: &mut Requests, node: NodeId, group: GroupId) {
-        self.attachments.group_losses.insert(group, requests.get_last_attempt_number());
+        self.record_ending(requests, Ending::GroupOnNode(group, node));
         self.watches.handle_loss(node, Some(group));
         self.mark_list_lost(requests, node, group);
     }

@@ -46,7 +46,7 @@ pub(super) struct JoinQueue {
     read_count: usize,
 }
 
-/// Returns `None` if the leader would reject `start`.
+/// Returns `None` if a replica would reject `start`.
 pub(super) fn resolve_start(start: ReadStart, info: &StreamInfo) -> Option<StreamOffset> {
     match start {
         ReadStart::Beginning => Some(info.start_offset),
@@ -144,7 +144,7 @@ impl Tails {
         let group = batch.name.get_group(requests.config.partitioning);
         let subscription_slot =
             self.upsert_subscription(requests, &batch.name, group, &page.info, attempt.node);
-        self.attach_subscription(requests, subscription_slot, attempt);
+        self.attach_subscription(requests, subscription_slot, attempt, page.info.expiry);
         for &slot in &batch.join_slots {
             let Join::Waiting(start, _) = self.joins[slot as usize] else {
                 self.joins.remove(slot as usize);
@@ -159,7 +159,7 @@ impl Tails {
                 let reader_slot = self.add_reader(subscription_slot, offset, first_page);
                 self.finish_join(slot as usize, Ok(Ok(reader_slot)), batch.join_slots.len());
             } else {
-                // Only the leader builds rejections.
+                // Only a replica builds rejections.
                 self.submit_join_read(
                     requests,
                     batch.name.clone(),

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use tailwater_types::{Bytes, NodeId, StreamInfo, StreamName, StreamOffset};
+use tailwater_types::{Bytes, GroupId, StreamInfo, StreamName, StreamOffset};
 
 use super::Tails;
 use super::window::{build_chunk, is_chunk_current};
@@ -79,9 +79,8 @@ impl Tails {
         &self.subscriptions[self.readers[slot].subscription_slot as usize].name
     }
 
-    /// Returns the node that has last pushed to the reader's subscription.
-    pub fn get_reader_leader(&self, slot: usize) -> NodeId {
-        self.subscriptions[self.readers[slot].subscription_slot as usize].node
+    pub fn get_reader_group(&self, slot: usize) -> GroupId {
+        self.subscriptions[self.readers[slot].subscription_slot as usize].group
     }
 
     pub fn has_reader_failed(&self, slot: usize) -> bool {

@@ -4,6 +4,7 @@
 
 use tailwater_types::{Expiry, OffsetToken, ReadRequest, ReadResult, ReadStart, StreamError};
 
+use super::attachment::Ending;
 use super::refresh_queue::Priority;
 use super::subscription::Failure;
 use super::{StreamKey, TailRead, Tails};
@@ -99,7 +100,13 @@ impl Tails {
                 renews_ttl: !subscription.reader_slots.is_empty() || subscription.final_renewal.is_some(),
                 subscribes: true,
             };
-            requests.submit_paced_read(stream.group, read, TailRead::Refresh(stream));
+            // Only the leader renews a TTL or expires a stream.
+            let needs_leader = match subscription.info.expiry {
+                Expiry::Retention => false,
+                Expiry::IdleSeconds(_) => read.renews_ttl,
+                Expiry::At(deadline) => deadline <= requests.wall_time,
+            };
+            requests.submit_paced_read(stream.group, read, needs_leader, TailRead::Refresh(stream));
         }
     }
 
@@ -115,12 +122,13 @@ impl Tails {
             for stream in self.refresh_queue.list_waiting_streams(stream.group).into_iter().chain([stream]) {
                 if let Some(slot) = self.find_subscription(stream) {
                     self.fail_subscription(slot, Failure::NoLeader);
+                    self.record_ending(requests, Ending::Stream(stream));
                 }
             }
         }
         let Some(slot) = self.find_subscription(stream) else {
             if let Ok((Ok(_), attempt)) = result {
-                self.send_unsubscribe(requests, attempt.node, stream);
+                self.unsubscribe_if_unused(requests, attempt.node, stream);
             }
             return;
         };
@@ -133,7 +141,7 @@ impl Tails {
                 if self.merge_info(slot, &page.info) {
                     // A change of the expiry ends the subscription, so a reply from before it is followed by another.
                     self.subscriptions[slot].info.expiry = page.info.expiry;
-                    self.attach_subscription(requests, slot, attempt);
+                    self.attach_subscription(requests, slot, attempt, page.info.expiry);
                     self.schedule_renewal(requests, slot);
                     if self.subscriptions[slot].final_renewal.take() == Some(FinalRenewal::Due) {
                         self.request_final_renewal(slot);

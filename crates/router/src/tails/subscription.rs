@@ -5,7 +5,7 @@ use tailwater_types::{
     CloseReason, Expiry, GroupId, NodeId, StreamInfo, StreamName, StreamOffset, TailEvent,
 };
 
-use super::attachment::Attachment;
+use super::attachment::{Attachment, Ending};
 use super::refresh::FinalRenewal;
 use super::window::{BASE_WINDOW_BYTES, MAX_WINDOW_BYTES, Window};
 use super::{StreamKey, Tails};
@@ -48,9 +48,9 @@ pub(super) struct Subscription {
     pub reader_slots: SmallVec<[u32; 4]>,
     /// Absent while the stream is idle.
     pub window: Option<Box<Window>>,
-    /// Valid while a leader is believed to push every event after `info`.
+    /// Valid while `node` is believed to push every event after `info`.
     pub attachment: Option<Attachment>,
-    /// The node of the latest attachment.
+    /// The node of the latest reply to a subscribing read.
     pub node: NodeId,
     /// The readers before this index are yet to be woken in the current pass.
     pub wake_index: u32,
@@ -199,13 +199,6 @@ impl Tails {
         }
     }
 
-    /// Ends a subscription that `node` holds for an abandoned read. An idle stream has no push that would.
-    pub fn unsubscribe_if_unused(&mut self, requests: &mut Requests, node: NodeId, stream: StreamKey) {
-        if self.find_subscription(stream).is_none() {
-            self.send_unsubscribe(requests, node, stream);
-        }
-    }
-
     pub fn receive_push(
         &mut self,
         requests: &mut Requests,
@@ -215,23 +208,28 @@ impl Tails {
     ) {
         self.watches.handle_push(stream, &event);
         match (self.find_subscription(stream), event) {
-            (Some(_), TailEvent::Appended { data, close_reason: None, .. }) if data.is_empty() => {}
+            (Some(_), TailEvent::Appended { data, close_reason: None, .. }) if data.is_empty() => {
+                self.unsubscribe_if_unused(requests, sender, stream)
+            }
             (Some(slot), TailEvent::Appended { offset, data, close_reason }) => {
                 let Some(end_offset) = offset.checked_add(data.len() as u64) else { return };
                 let max_bytes = self.get_window_limit(slot);
                 self.update_window(slot, |window| window.add_bytes(offset, data, max_bytes));
                 self.advance_tail(slot, end_offset, close_reason);
+                self.check_push_sender(requests, slot, sender);
             }
             (Some(slot), TailEvent::Deleted) => self.mark_deleted(requests, slot, false),
             (Some(slot), TailEvent::SoftDeleted) => self.mark_deleted(requests, slot, true),
-            (None, TailEvent::Appended { .. }) => self.send_unsubscribe(requests, sender, stream),
-            (Some(slot), TailEvent::Unsubscribed) => {
-                self.record_ending(requests, stream);
-                self.detach_subscription(requests, slot);
-                self.request_refresh(slot);
+            (None, TailEvent::Appended { .. }) => self.unsubscribe_if_unused(requests, sender, stream),
+            (slot, TailEvent::Unsubscribed) => {
+                self.record_ending(requests, Ending::StreamOnNode(stream, sender));
+                if let Some(slot) = slot.filter(|&slot| self.subscriptions[slot].node == sender) {
+                    self.detach_subscription(requests, slot);
+                    self.request_refresh(slot);
+                }
             }
-            (None, TailEvent::Deleted | TailEvent::SoftDeleted | TailEvent::Unsubscribed) => {
-                self.record_ending(requests, stream)
+            (None, TailEvent::Deleted | TailEvent::SoftDeleted) => {
+                self.record_ending(requests, Ending::Stream(stream))
             }
         }
     }
@@ -367,9 +365,9 @@ impl Tails {
         }
         self.subscription_slots.remove(&stream);
         if subscription.is_deleted {
-            self.record_ending(requests, stream);
+            self.record_ending(requests, Ending::Stream(stream));
         } else {
-            self.send_unsubscribe(requests, subscription.node, stream);
+            self.unsubscribe_if_unused(requests, subscription.node, stream);
         }
     }
 }

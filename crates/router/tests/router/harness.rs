@@ -5,12 +5,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use tailwater_router::{RouterConfig, RouterHandle, TICK_INTERVAL, Tail, TailItem};
+use tailwater_router::{FeedLimits, RouterConfig, RouterHandle, TICK_INTERVAL, Tail, TailItem};
 use tailwater_types::*;
 use tailwater_types::{StreamOffset, Term};
 
 pub const GROUP: GroupId = GroupId(0);
 pub const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+/// Holds no replica.
+pub const GATEWAY_NODE: NodeId = NodeId(9);
 
 pub struct WakeFlag(AtomicBool);
 
@@ -74,7 +76,9 @@ pub struct SentRequest {
 
 impl SentRequest {
     pub fn get_read(&self) -> &ReadRequest {
-        let Request::Read(read) = &self.request else { panic!("expected a read: {self:?}") };
+        let (Request::Read(read) | Request::ReplicaRead(read)) = &self.request else {
+            panic!("expected a read: {self:?}")
+        };
         read
     }
 
@@ -103,13 +107,12 @@ impl Harness {
     }
 
     pub fn with_config(group_count: u32, memory_budget_bytes: usize, seed: u64) -> Self {
-        let config = RouterConfig {
-            node_id: NodeId(9),
-            worker: 0,
-            partitioning: group_count.into(),
-            seed,
-            memory_budget_bytes,
-        };
+        Self::with_node(GATEWAY_NODE, group_count, memory_budget_bytes, seed)
+    }
+
+    pub fn with_node(node_id: NodeId, group_count: u32, memory_budget_bytes: usize, seed: u64) -> Self {
+        let config =
+            RouterConfig { node_id, worker: 0, partitioning: group_count.into(), seed, memory_budget_bytes };
         let router = RouterHandle::new(config);
         (0..group_count).for_each(|group| router.set_replicas(GroupId(group), &NODES));
         Self {
@@ -200,6 +203,29 @@ impl Harness {
             self.send_reply(&probe, reply);
         }
     }
+}
+
+pub fn set_cluster_version(router: &RouterHandle, cluster_version: ClusterVersion) {
+    router.set_feed_limits(FeedLimits { cluster_version, ..Default::default() });
+}
+
+/// Gives each of [`NODES`] its own zone, and [`GATEWAY_NODE`] that of `zone_node`. The map's leader is the last node.
+pub fn set_route_map(router: &RouterHandle, zone_node: NodeId, unready_node: Option<NodeId>) {
+    let build_node = |node| {
+        let zone = (if node == GATEWAY_NODE { zone_node } else { node }).to_string().into();
+        let is_ready = Some(node) != unready_node;
+        (node, NodeRoute { url: "".into(), zone, is_ready, is_draining: false, peers: [].into() })
+    };
+    router.set_route_map(Arc::new(RouteMap {
+        nodes: NODES.into_iter().chain([GATEWAY_NODE]).map(build_node).collect(),
+        leaders: vec![NODES[2]],
+        replicas: [NODES[..].into()].into(),
+        ..RouteMap::default()
+    }));
+}
+
+pub fn build_page(info: StreamInfo, offset: StreamOffset, data: &'static str) -> Reply {
+    Reply::Read(Ok(ReadPage { info, offset, data: data.into() }))
 }
 
 pub fn build_name(name: &str) -> StreamName {

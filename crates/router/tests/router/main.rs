@@ -3,6 +3,7 @@
 mod cold_waits;
 mod delays;
 mod feed_tasks;
+mod followers;
 mod forks;
 mod harness;
 mod listings;

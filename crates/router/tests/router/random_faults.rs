@@ -1,5 +1,6 @@
 //! Writes and tails under seeded faults: exact bytes, no lost wake-up, no leak.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -41,11 +42,11 @@ struct Simulation {
 }
 
 impl Simulation {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, own_node: NodeId) -> Self {
         let memory_budget_bytes = if seed.is_multiple_of(3) { 64 << 10 } else { 64 << 20 };
         Self {
             random: SmallRng::seed_from_u64(seed),
-            router: Harness::with_config(1, memory_budget_bytes, seed).router,
+            router: Harness::with_node(own_node, 1, memory_budget_bytes, seed).router,
             cluster: Cluster::new(STREAM_COUNT),
             now: Duration::ZERO,
             writes: Vec::new(),
@@ -94,7 +95,25 @@ impl Simulation {
             }
             155 => self.cluster.paused_index = Some(random.random_range(0..3)),
             156..158 => self.cluster.paused_index = None,
+            158..170 if self.cluster.has_replica_reads => self.run_follower_fault(),
             _ => {}
+        }
+    }
+
+    fn enable_replica_reads(&mut self) {
+        self.cluster.has_replica_reads = true;
+        set_cluster_version(&self.router, ClusterVersion::REPLICA_READS);
+    }
+
+    fn run_follower_fault(&mut self) {
+        let index = self.random.random_range(0..3);
+        match self.random.random_range(0..6) {
+            0 => self.cluster.lagging_index = Some(index),
+            1..3 => self.cluster.lagging_index = None,
+            3 => self.cluster.drop_subscriptions(index),
+            _ => {
+                set_route_map(&self.router, NODES[index], NODES.get(self.random.random_range(0..6)).copied())
+            }
         }
     }
 
@@ -176,13 +195,19 @@ impl Simulation {
     }
 }
 
-fn run_simulation(seed: u64) {
-    let mut simulation = Simulation::new(seed);
-    for _ in 0..200 + 5 * seed {
+/// The cluster gets [`ClusterVersion::REPLICA_READS`] at `upgrade_step`. Returns the number of reads at followers.
+fn run_simulation(seed: u64, own_node: NodeId, upgrade_step: Option<u64>) -> usize {
+    println!("seed {seed}");
+    let mut simulation = Simulation::new(seed, own_node);
+    set_route_map(&simulation.router, NODES[1], None);
+    for step in 0..200 + 5 * seed {
+        if upgrade_step == Some(step) {
+            simulation.enable_replica_reads();
+        }
         simulation.run_random_action();
         simulation.run_tick();
     }
-    simulation.cluster.paused_index = None;
+    (simulation.cluster.paused_index, simulation.cluster.lagging_index) = (None, None);
     if simulation.cluster.has_no_leader() {
         simulation.cluster.change_leader(Some(1));
     }
@@ -200,13 +225,22 @@ fn run_simulation(seed: u64) {
     simulation.tails.clear();
     (0..200).for_each(|_| simulation.run_tick());
     assert_eq!(simulation.router.get_stats(), RouterStats::default());
-    assert!(simulation.cluster.subscriptions.is_empty());
+    assert!(simulation.cluster.subscriptions.iter().all(BTreeSet::is_empty));
+    simulation.cluster.follower_read_count
 }
 
 #[test]
 fn deliver_exact_bytes_under_random_faults() {
     for seed in 0..SEED_COUNT {
-        println!("seed {seed}");
-        run_simulation(seed);
+        run_simulation(seed, GATEWAY_NODE, None);
+    }
+}
+
+#[test]
+fn deliver_exact_bytes_from_followers_that_lag_and_refuse() {
+    for own_node in [GATEWAY_NODE, NODES[1]] {
+        let read_count: usize =
+            (0..SEED_COUNT).map(|seed| run_simulation(seed, own_node, Some(seed / 100 * seed))).sum();
+        assert!(read_count > 1_000, "followers have served {read_count} reads of node {own_node}");
     }
 }

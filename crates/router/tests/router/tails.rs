@@ -8,10 +8,6 @@ use tailwater_types::*;
 
 use crate::harness::*;
 
-fn build_page(info: StreamInfo, offset: StreamOffset, data: &'static str) -> Reply {
-    Reply::Read(Ok(ReadPage { info, offset, data: data.into() }))
-}
-
 fn push_bytes(harness: &Harness, offset: StreamOffset, data: &'static str) {
     let event = TailEvent::Appended { offset, data: data.into(), close_reason: None };
     harness.deliver_message(NODES[0], build_push(GROUP, 1, event));
@@ -33,12 +29,12 @@ pub fn open_tails(harness: &mut Harness, name: &str, info: &StreamInfo, count: u
     tails
 }
 
-fn open_tail(harness: &mut Harness) -> Task<Tail> {
+pub fn open_tail(harness: &mut Harness) -> Task<Tail> {
     open_tails(harness, "s", &build_info(1, StreamOffset::ZERO), 1).remove(0)
 }
 
 #[track_caller]
-fn take_chunk(tail: &mut Task<Tail>) -> Rc<Chunk> {
+pub fn take_chunk(tail: &mut Task<Tail>) -> Rc<Chunk> {
     match tail.poll_item() {
         Some(TailItem::Chunk(chunk)) => chunk,
         other => panic!("expected a chunk: {other:?}"),
@@ -513,4 +509,40 @@ fn fail_tail_whose_fetch_gets_no_answer() {
     assert!(tail.poll_item().is_none());
     harness.advance_time(21_000);
     assert!(matches!(tail.poll_item(), Some(TailItem::Failed(_))));
+}
+
+#[test]
+fn resubscribe_if_unsubscribe_has_followed_a_slow_cold_join() {
+    let mut harness = Harness::new();
+    drop(open_tail(&mut harness));
+    let mut join = Task::new(harness.router.open_tail(build_name("s"), ReadStart::Beginning));
+    let read = harness.take_request();
+    harness.send_reply(&read, Reply::ColdPage { page_bytes: 1 });
+    for _ in 0..18 {
+        harness.advance_time(1_000);
+        harness.send_reply(&read, Reply::Loading);
+    }
+    assert!(matches!(harness.take_messages()[..], [(_, Message::Unsubscribe { .. })]));
+    harness.send_reply(&read, build_page(build_info(1, StreamOffset(1)), StreamOffset::ZERO, "a"));
+    assert!(matches!(join.poll_output(), Some(Ok(Ok(_)))));
+    assert!(harness.take_request().get_read().subscribes);
+}
+
+#[test]
+fn fetch_for_open_tail_before_queued_joins() {
+    let mut harness = Harness::with_config(1, 1 << 20, 1);
+    let mut tail = open_tail(&mut harness);
+    let open_idle_tail = |id| {
+        let context = RequestContext::new(ClientId(id), RequestClass::Standard);
+        harness.router.open_client_tail(build_name(&format!("idle{id}")), ReadStart::Beginning, context)
+    };
+    let _joins: Vec<_> = (1..=1_000).map(open_idle_tail).collect();
+    let started_joins = harness.take_requests();
+    push_bytes(&harness, StreamOffset(5), "a");
+    assert!(tail.poll_item().is_none() && harness.take_requests().is_empty());
+    let _write = harness.router.submit_write(build_name("s"), build_append("b", None));
+    assert!(matches!(harness.take_request().request, Request::Write(_)));
+
+    started_joins.iter().for_each(|join| harness.send_reply(join, Reply::Read(Err(StreamError::NotFound))));
+    assert!(harness.take_requests()[..2].iter().any(|request| request.get_read().name.as_str() == "s"));
 }
