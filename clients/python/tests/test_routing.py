@@ -150,3 +150,68 @@ def test_fall_back_on_peers_of_unavailable_leader():
     assert select_hosts() == {"n3.invalid"}
     routes.failed_urls.add("http://n3.invalid")
     assert select_hosts() == {"n5.invalid"}
+
+
+def build_draining_map(tail_nodes: list[list[int]]) -> dict[str, object]:
+    """Node 1 leads the only group and is draining. Node 2 is its peer, and node 4 is unready."""
+    nodes = [
+        {"id": index, "url": f"http://n{index}.invalid", "ready": index in (2, 3), "route": f"n{index}"}
+        for index in range(1, 5)
+    ]
+    nodes[0] |= {"draining": True, "peers": [2]}
+    return {"nodes": nodes, "leaders": [1], "tail_nodes": tail_nodes}
+
+
+@pytest.mark.parametrize(
+    ("tail_nodes", "expected_id"), [([], 2), ([[0, 3]], 3), ([[0, 1]], 2), ([[0, 4]], 2)]
+)
+def test_send_only_live_reads_past_draining_leader(tail_nodes: list[list[int]], expected_id: int) -> None:
+    routes, name = RouteTable([f"http://n{index}.invalid" for index in range(1, 5)], None), RoutedName("a")
+    routes.update_leaders(build_draining_map(tail_nodes))
+    assert routes.select_route(name).url == "http://n1.invalid"
+    assert routes.select_route(name, is_live_read=True).url == f"http://n{expected_id}.invalid"
+    assert routes.select_route(name, "http://n3.invalid").url == "http://n1.invalid"
+    assert routes.select_route(name, "http://n3.invalid", is_live_read=True).url == "http://n2.invalid"
+
+
+def test_prefer_tail_node_to_hint_until_it_fails_or_is_withdrawn() -> None:
+    routes, name = RouteTable(["http://n1.invalid"], lambda _: True), RoutedName("a")
+    routes.update_leaders(build_draining_map([[0, 3]]))
+    routes.record_leader(name, "n2")
+    assert routes.select_route(name, is_live_read=True).url == "http://n3.invalid"
+    routes.failed_urls.add("http://n3.invalid")
+    assert routes.select_route(name, is_live_read=True).url == "http://n2.invalid"
+    routes.failed_urls.clear()
+    routes.update_leaders({"changed_nodes": [], "changed_leaders": []})
+    assert routes.select_route(name, is_live_read=True).url == "http://n2.invalid"
+    routes.update_leaders({"changed_nodes": [], "changed_leaders": [], "tail_nodes": [[0, 3]]})
+    assert routes.select_route(name, is_live_read=True).url == "http://n3.invalid"
+
+
+@pytest.mark.parametrize(("tail_nodes", "expected_query"), [([], ""), ([[0, 3]], "route=n3")])
+def test_name_tail_node_to_load_balancer(tail_nodes: list[list[int]], expected_query: str) -> None:
+    routes, name = RouteTable(["http://balancer.invalid"], None), RoutedName("a")
+    routes.update_leaders(build_draining_map(tail_nodes))
+    assert routes.select_route(name, is_live_read=True).query == expected_query
+    assert routes.select_route(name).query == "route=n1"
+
+
+async def test_return_to_draining_leader_after_refused_probe() -> None:
+    class DrainingCluster(MockCluster):
+        def _handle_request(self, request: httpx.Request) -> httpx.Response:
+            response = super()._handle_request(request)
+            if request.url.path == "/readyz":
+                return httpx.Response(503)
+            if request.url.path != "/v1/routes":
+                return response
+            route_map = response.json()
+            route_map["nodes"][0] |= {"ready": False, "draining": True}
+            return httpx.Response(200, json=route_map | {"leaders": [1]})
+
+    cluster = DrainingCluster()
+    async with cluster.create_client(["n1.test", "n2.test"]) as client:
+        await cluster.wait_for_destinations(client, {"n1.test"})
+        cluster.failed_hosts = {"n1.test"}
+        await cluster.wait_for_destinations(client, {"n2.test"})
+        cluster.failed_hosts = set()
+        await cluster.wait_for_destinations(client, {"n1.test"})

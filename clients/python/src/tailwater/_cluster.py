@@ -12,7 +12,7 @@ from typing import Any
 from urllib.parse import quote
 
 from ._errors import ResponseError, TailwaterError, read_response_error
-from ._protocol import InvalidResponseError, add_segment_count
+from ._protocol import InvalidResponseError, ResumeTicket, add_segment_count
 from ._retry import (
     FIRST_ATTEMPT_TIMEOUT_SECONDS,
     MIN_UPLOAD_BYTES_PER_SECOND,
@@ -46,6 +46,8 @@ class Cluster:
         """For each endpoint, the last `time.monotonic` at which it has acknowledged an append."""
         self.cluster_id: str | None = None
         """From the last `HEAD` response. A producer's incarnation always follows one."""
+        self.resume_ticket: ResumeTicket | None = None
+        """The latest one of any handle."""
         self.background_barrier_lock = asyncio.Lock()
         self.closing_tasks: set[asyncio.Task[None]] = set()
         """The tasks that close streams after their producers' `with` blocks."""
@@ -152,8 +154,13 @@ class Cluster:
 
     async def _probe_endpoint(self, url: str) -> None:
         with suppress(Exception):
-            async with self.open_response(Route(url), None, Request("GET", "/readyz", {})) as response:
-                await response.read_body()
+            try:
+                async with self.open_response(Route(url), None, Request("GET", "/readyz", {})) as response:
+                    await response.read_body()
+            except ResponseError:
+                # A draining node answers with 503, and still serves requests.
+                if url in self.routes.draining_urls:
+                    self.routes.failed_urls.discard(url)
 
     async def _fetch_routes(self, url: str, token: str | None) -> None:
         if time.monotonic() < self._next_routes_time:

@@ -2,12 +2,14 @@
 
 import asyncio
 import inspect
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import asynccontextmanager
+from dataclasses import replace
 from typing import Literal, TypeVar
 
 from ._cluster import Cluster, logger
 from ._errors import ResponseError, RetryTimeoutError, TailwaterError
-from ._protocol import Incarnation
+from ._protocol import RESUME_TICKET_HEADER, Incarnation, ResumeTicket
 from ._retry import (
     ATTEMPT_ERRORS,
     RetryState,
@@ -17,7 +19,7 @@ from ._retry import (
     may_differ_for_copy,
 )
 from ._routing import Route, RoutedName
-from ._transport import NetworkError, Request
+from ._transport import NetworkError, Request, Response
 
 T = TypeVar("T")
 AsyncTokenProvider = Callable[[str], Awaitable[str]]
@@ -44,6 +46,7 @@ class Connection:
         self.token = None if callable(token) else token
         self.needs_token = callable(token)
         self.token_provider = token if callable(token) else None
+        self._resume_ticket: ResumeTicket | None = None
         self._listener = listener
         self._retry_states: set[RetryState] = set()
 
@@ -77,11 +80,40 @@ class Connection:
         async with self.cluster.request_pools[route.url, request.get_class()]:
             if route.url in failed_urls and (state.exceeds_timeout() or not had_failed):
                 raise NetworkError("the endpoint failed while the request waited for a connection")
+            if request.get_class() == "read":
+                request = self._add_resume_ticket(request, token)
             async with self.cluster.open_response(route, token, request, state.attempt_timeout) as response:
+                self._record_resume_ticket(response, token)
                 return response.headers, await response.read_body()
 
-    def select_route(self, state: RetryState) -> Route:
-        route = self.cluster.routes.select_route(self.routed_name, state.endpoint_url, state.failure_count)
+    @asynccontextmanager
+    async def open_event_stream(self, request: Request, state: RetryState) -> AsyncIterator[Response]:
+        """Makes one attempt of a read over SSE."""
+        token, idle_timeout = await self.fetch_token(), self.cluster.policy.idle_timeout
+        async with self.cluster.open_response(
+            self.select_route(state, is_live_read=True),
+            token,
+            self._add_resume_ticket(request, token),
+            state.get_tail_timeout(idle_timeout),
+            idle_timeout,
+        ) as response:
+            self._record_resume_ticket(response, token)
+            yield response
+
+    def _add_resume_ticket(self, request: Request, token: str | None) -> Request:
+        for ticket in (self.cluster.resume_ticket, self._resume_ticket):
+            if ticket and ticket.token == token:
+                return replace(request, headers={**request.headers, RESUME_TICKET_HEADER: ticket.value})
+        return request
+
+    def _record_resume_ticket(self, response: Response, token: str | None) -> None:
+        if value := response.headers.get(RESUME_TICKET_HEADER):
+            self.cluster.resume_ticket = self._resume_ticket = ResumeTicket(token, value)
+
+    def select_route(self, state: RetryState, is_live_read: bool = False) -> Route:
+        route = self.cluster.routes.select_route(
+            self.routed_name, state.endpoint_url, state.failure_count, is_live_read
+        )
         state.endpoint_url = route.url
         return route
 

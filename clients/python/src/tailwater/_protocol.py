@@ -13,6 +13,7 @@ DEFAULT_CONTENT_TYPE = "text/plain"
 JSON_CONTENT_TYPE = "application/json"
 MAX_APPEND_BYTES = 8 * 1024 * 1024 - 1
 DOT_SEGMENTS = frozenset((".", ".."))
+RESUME_TICKET_HEADER = "stream-resume-ticket"
 
 
 @dataclass(frozen=True)
@@ -65,6 +66,13 @@ class Incarnation(NamedTuple):
     """`Stream-Incarnation`."""
     barrier_index: int
     """At most the current `Stream-Barrier-Index`."""
+
+
+class ResumeTicket(NamedTuple):
+    """Lets any node accept `token` without verifying its signature."""
+
+    token: str | None
+    value: str
 
 
 class InvalidResponseError(Exception):

@@ -10,7 +10,7 @@ import codecs
 import json
 import math
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
-from contextlib import aclosing, asynccontextmanager, suppress
+from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any, Generic, TypeVar
@@ -20,7 +20,7 @@ from ._barriers import complete_barriers
 from ._connection import Connection
 from ._errors import TailwaterError
 from ._protocol import CloseReason, InvalidResponseError, build_stream_path, rewind_offset
-from ._retry import ATTEMPT_ERRORS, RetryState
+from ._retry import ATTEMPT_ERRORS, ReaderActivity, RetryState
 from ._transport import Request, Response
 
 T = TypeVar("T")
@@ -57,9 +57,13 @@ async def receive_lines(response: Response) -> AsyncGenerator[bytes, None]:
     """Yields the complete lines of an event stream."""
     if not response.headers.get("content-type", "").startswith("text/event-stream"):
         raise InvalidResponseError("the response is not an event stream")
-    partial_line = b""
+    # Each byte is copied and searched once, also in a line of many chunks.
+    line_parts: list[bytes] = []
     async for received_bytes in receive_chunks(response):
-        *lines, partial_line = (partial_line + received_bytes).split(b"\n")
+        *lines, remainder = received_bytes.split(b"\n")
+        if lines:
+            lines[0], line_parts = b"".join([*line_parts, lines[0]]), []
+        line_parts.append(remainder)
         for line in lines:
             yield line
 
@@ -93,51 +97,38 @@ async def read_chunks(
     if uses_base64:
         query["encoding"] = "base64"
     await complete_barriers(connection, connection.name)
-    state = connection.create_retry_state()
+    state, activity = connection.create_retry_state(), ReaderActivity()
     try:
         while True:
-            has_progress = False
             failure: Exception | None = None
+            request = Request("GET", f"{build_stream_path(connection.name)}?{urlencode(query)}", {})
             try:
-                async with open_events(connection, query, state) as events:
+                async with (
+                    connection.open_event_stream(request, state) as response,
+                    aclosing(parse_events(response)) as events,
+                ):
                     async for payloads, control in events:
-                        has_progress = True
+                        activity.record_event(bool(payloads))
                         connection.record_success(state)
                         query["offset"] = control["streamNextOffset"]
                         reason = parse_close_reason(control)
                         yield decode_chunk(Chunk(payloads, query["offset"], reason))
                         if reason or (not live and control.get("upToDate")):
                             return
-                if not has_progress:
+                if not activity.is_connected:
                     raise InvalidResponseError("the event stream ended before its first control event")
             except ATTEMPT_ERRORS as error:
                 failure = error
-            if has_progress:
+            if activity.is_connected:
                 # A tail that has connected once outlasts any outage.
                 failed_url = state.endpoint_url if failure else None
                 timeout = math.inf if live else state.timeout
                 state = RetryState(timeout, endpoint_url=failed_url, expects_hold=failure is None)
+            idle_delay = activity.take_delay(live and failure is not None)
             if failure:
-                await asyncio.sleep(connection.plan_retry(failure, state))
+                await asyncio.sleep(connection.plan_retry(failure, state) + idle_delay)
     finally:
         connection.abandon_retries(state)
-
-
-@asynccontextmanager
-async def open_events(
-    connection: Connection, query: dict[str, str], state: RetryState
-) -> AsyncIterator[AsyncIterator[tuple[list[bytes], Any]]]:
-    cluster = connection.cluster
-    token = await connection.fetch_token()
-    request = Request("GET", f"{build_stream_path(connection.name)}?{urlencode(query)}", {})
-    route, idle_timeout = connection.select_route(state), cluster.policy.idle_timeout
-    async with (
-        cluster.open_response(
-            route, token, request, state.get_tail_timeout(idle_timeout), idle_timeout
-        ) as response,
-        aclosing(parse_events(response)) as events,
-    ):
-        yield events
 
 
 def parse_close_reason(control: Any) -> CloseReason | None:

@@ -19,6 +19,9 @@ FIRST_ATTEMPT_TIMEOUT_SECONDS = 2.0
 MIN_UPLOAD_BYTES_PER_SECOND = 128 * 1024
 # A token that has expired within this time of its refresh was not a new one.
 MIN_TOKEN_LIFETIME_SECONDS = 1.0
+# A live reader is idle after this time without stream bytes.
+IDLE_READER_SECONDS = 10.0
+MAX_IDLE_READER_DELAY_SECONDS = 3.0
 
 
 class TokenProviderError(Exception):
@@ -104,6 +107,26 @@ class RetryState:
         delay = self.retry_after * random.uniform(1, 1.5) + self.backoff * random.uniform(0.5, 1)
         self.retry_after, self.backoff = 0, min(MAX_BACKOFF_SECONDS, self.backoff * 2)
         return delay
+
+
+@dataclass(slots=True)
+class ReaderActivity:
+    """Spreads the reconnections of a failed node's idle readers, so that its active readers resume first."""
+
+    data_time: float = field(default_factory=lambda: time.monotonic())
+    is_connected: bool = False
+
+    def record_event(self, has_data: bool) -> None:
+        self.is_connected = True
+        if has_data:
+            self.data_time = time.monotonic()
+
+    def take_delay(self, has_failed: bool) -> float:
+        """Call it at the end of each attempt. Returns the seconds to wait in addition to the retry delay."""
+        was_connected, self.is_connected = self.is_connected, False
+        if has_failed and was_connected and time.monotonic() - self.data_time >= IDLE_READER_SECONDS:
+            return random.uniform(0, MAX_IDLE_READER_DELAY_SECONDS)
+        return 0
 
 
 def is_timeout(error: BaseException) -> bool:

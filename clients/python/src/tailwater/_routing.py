@@ -35,7 +35,9 @@ class Leader:
     indirect_route: Route = UNSELECTED_ROUTE
     """The route through the current endpoint."""
     peer_routes: Sequence[Route] = ()
-    """The direct routes of its ready replication peers, which forward without further packets."""
+    """The direct routes of its ready or draining replication peers, which forward without further packets."""
+    is_draining: bool = False
+    """Whether the node is about to stop. It gets all requests except new live reads."""
 
 
 class RoutedName:
@@ -65,7 +67,12 @@ def apply_route_changes(route_map: Any, changes: Any) -> Any:
     leaders = list(route_map["leaders"])
     for group, node_id in changes["changed_leaders"]:
         leaders[group] = node_id
-    return {**route_map, "nodes": list(nodes.values()), "leaders": leaders}
+    tail_nodes = changes.get("tail_nodes", ())
+    return {**route_map, "nodes": list(nodes.values()), "leaders": leaders, "tail_nodes": tail_nodes}
+
+
+def is_serving(node: Any) -> bool:
+    return bool(node["ready"] or node.get("draining"))
 
 
 class RouteTable:
@@ -77,31 +84,49 @@ class RouteTable:
         self.urls = list(dict.fromkeys(map(normalize_url, endpoints)))
         self.failed_urls: set[str] = set()
         """Avoided until they answer again."""
+        self.draining_urls: set[str] = set()
         self._is_endpoint_allowed = is_endpoint_allowed or (lambda _: False)
         self._current_url = random.choice(self.urls)
         self._unready_urls: set[str] = set()
         self._route_map: Any = None
         self._leaders = [Leader()]
         self._leaders_by_key: dict[str, tuple[int, Leader]] = {}
-        """The ID and the routes of the ready node with each route key."""
+        """The ID and the routes of the ready or draining node with each route key."""
+        self._tail_nodes: dict[int, Leader] = {}
+        """For some groups, the ready node that gets new live reads instead of the leader."""
         self._partition_delimiter: str | None = None
 
     def select_route(
-        self, name: RoutedName, previous_url: str | None = None, failure_count: int = 0
+        self,
+        name: RoutedName,
+        previous_url: str | None = None,
+        failure_count: int = 0,
+        is_live_read: bool = False,
     ) -> Route:
-        """A first attempt goes to the leader, and a retry to the endpoint after `previous_url`."""
+        """A first attempt goes to the leader, and a retry to the endpoint after `previous_url`.
+
+        A live read prefers its group's tail node, and avoids draining nodes.
+        """
+        avoided_urls = self.failed_urls | self.draining_urls if is_live_read else self.failed_urls
         if previous_url:
-            return Route(self._find_next_url(previous_url, failure_count < MAX_HEALTHY_ATTEMPT_COUNT))
+            prefers_healthy = failure_count < MAX_HEALTHY_ATTEMPT_COUNT
+            return Route(self._find_next_url(previous_url, avoided_urls, prefers_healthy))
         group = name.get_hash(self._partition_delimiter) % len(self._leaders)
         leader = self._leaders[group]
+        if is_live_read:
+            node = self._tail_nodes.get(group)
+            if node and not (node.direct_route and node.direct_route.url in avoided_urls):
+                leader = node
+            elif leader.is_draining:
+                leader = Leader(peer_routes=leader.peer_routes)
         route = leader.direct_route
-        if route and route.url not in self.failed_urls:
+        if route and route.url not in avoided_urls:
             return route
-        if routes := [route for route in leader.peer_routes if route.url not in self.failed_urls]:
+        if routes := [route for route in leader.peer_routes if route.url not in avoided_urls]:
             return routes[group % len(routes)]
         url = self._current_url
-        if url in self.failed_urls or url in self._unready_urls:
-            url = self._current_url = self._find_next_url(url)
+        if url in avoided_urls or url in self._unready_urls:
+            url = self._current_url = self._find_next_url(url, avoided_urls)
         if leader.indirect_route.url != url:
             leader.indirect_route = Route(url, leader.indirect_route.query)
         return leader.indirect_route
@@ -118,15 +143,24 @@ class RouteTable:
             route_map = apply_route_changes(self._route_map, route_map)
         self._route_map = route_map
         leaders: dict[int, Leader] = {}
-        self._unready_urls = set()
+        self._unready_urls, self.draining_urls = set(), set()
         for node in route_map["nodes"]:
             url = normalize_url(node["url"] or "")
-            if not node["ready"]:
+            if not is_serving(node):
                 self._unready_urls.add(url)
-            elif url in self.urls or (url and self._is_url_allowed(url)):
-                leaders[node["id"]] = Leader(direct_route=Route(url))
+                continue
+            leader = leaders[node["id"]] = Leader(is_draining=not node["ready"])
+            if leader.is_draining:
+                self.draining_urls.add(url)
+            if url in self.urls or (url and self._is_url_allowed(url)):
+                leader.direct_route = Route(url)
             else:
-                leaders[node["id"]] = Leader(indirect_route=Route("", urlencode({"route": node["route"]})))
+                leader.indirect_route = Route("", urlencode({"route": node["route"]}))
+        self._tail_nodes = {
+            group: leaders[node_id]
+            for group, node_id in route_map.get("tail_nodes", ())
+            if node_id in leaders and not leaders[node_id].is_draining
+        }
         direct_routes = {node_id: leader.direct_route for node_id, leader in leaders.items()}
         for node in route_map["nodes"]:
             leader = leaders.setdefault(node["id"], Leader())
@@ -135,7 +169,7 @@ class RouteTable:
         self._leaders_by_key = {
             node.get("route"): (node["id"], leaders[node["id"]])
             for node in route_map["nodes"]
-            if node["ready"] and route_map["leaders"]
+            if is_serving(node) and route_map["leaders"]
         }
         unknown_leader = Leader()
         self._leaders = [leaders.get(node_id, unknown_leader) for node_id in route_map["leaders"] or [0]]
@@ -150,10 +184,10 @@ class RouteTable:
         # The coroutine of an asynchronous function is truthy, whatever its result.
         return bool(verdict) and not inspect.isawaitable(verdict)
 
-    def _is_healthy(self, url: str) -> bool:
-        return url not in self.failed_urls and url not in self._unready_urls
-
-    def _find_next_url(self, url: str, prefers_healthy: bool = True) -> str:
+    def _find_next_url(self, url: str, avoided_urls: set[str], prefers_healthy: bool = True) -> str:
         index = self.urls.index(url) + 1 if url in self.urls else self.urls.index(self._current_url)
         candidates = self.urls[index:] + self.urls[:index]
-        return next(filter(self._is_healthy, candidates), candidates[0]) if prefers_healthy else candidates[0]
+        healthy_urls = (
+            url for url in candidates if url not in avoided_urls and url not in self._unready_urls
+        )
+        return next(healthy_urls, candidates[0]) if prefers_healthy else candidates[0]

@@ -19,7 +19,14 @@ from ._connection import Connection
 from ._errors import ResponseError, build_response_error
 from ._protocol import JSON_CONTENT_TYPE, CloseReason, InvalidResponseError, get_stored_name, parse_media_type
 from ._reader import HEARTBEAT_SECONDS, parse_integer, parse_messages, receive_lines
-from ._retry import ATTEMPT_ERRORS, MIN_BACKOFF_SECONDS, RetryState, is_retryable, parse_retry_after
+from ._retry import (
+    ATTEMPT_ERRORS,
+    MIN_BACKOFF_SECONDS,
+    ReaderActivity,
+    RetryState,
+    is_retryable,
+    parse_retry_after,
+)
 from ._transport import Request
 
 MAX_REQUEST_STREAM_COUNT = 1000
@@ -122,44 +129,42 @@ class TailSet:
 
     async def _run_requests(self, names: list[str], state: RetryState) -> None:
         """Reconnects until each of `names` has ended or is delayed. Queues a permanent error."""
+        activity = ReaderActivity()
         try:
             while names:
                 items = {index: self._items[name] for index, name in enumerate(names)}
                 try:
-                    await self._receive_response(items, state)
+                    await self._receive_response(items, state, activity)
+                    activity.take_delay(has_failed=False)
                 except ATTEMPT_ERRORS as error:
-                    await asyncio.sleep(self._connection.plan_retry(error, state))
+                    delay = self._connection.plan_retry(error, state)
+                    await asyncio.sleep(delay + activity.take_delay(has_failed=True))
                 names = [item.name for item in items.values()]
         except Exception as error:
             await self._events.put(error)
 
-    async def _receive_response(self, items: dict[int, Item], state: RetryState) -> None:
+    async def _receive_response(
+        self, items: dict[int, Item], state: RetryState, activity: ReaderActivity
+    ) -> None:
         """Removes the items that end or are delayed."""
-        connection, cluster = self._connection, self._connection.cluster
         lines = map(Item.build_line, items.values())
         request = Request(
             "POST", f"/v1/read?live=sse&heartbeat={HEARTBEAT_SECONDS}", {}, "\n".join(lines).encode()
         )
-        token, has_event = await connection.fetch_token(), False
         async with (
-            cluster.open_response(
-                connection.select_route(state),
-                token,
-                request,
-                state.get_tail_timeout(cluster.policy.idle_timeout),
-                cluster.policy.idle_timeout,
-            ) as response,
+            self._connection.open_event_stream(request, state) as response,
             aclosing(receive_lines(response)) as response_lines,
         ):
             async for line in response_lines:
                 if line.startswith(b"data:"):
-                    if not has_event:
+                    if not activity.is_connected:
                         # Tails that have connected once outlast any outage.
-                        connection.record_success(state)
+                        self._connection.record_success(state)
                         state.restart(math.inf)
-                        has_event = True
-                    await self._handle_event(items, parse_event(line[5:]), state)
-        if not has_event:
+                    event = parse_event(line[5:])
+                    activity.record_event(bool(event.get("data")))
+                    await self._handle_event(items, event, state)
+        if not activity.is_connected:
             raise InvalidResponseError("the event stream ended before its first event")
         state.endpoint_url, state.expects_hold = None, True
 
