@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use tailwater_model_check::archive::{ArchiveFeature, ArchiveModel};
 use tailwater_model_check::copies::{CopyBudget, CopyModel};
+use tailwater_model_check::replica_reads::create_read_budget;
 use tailwater_model_check::restart::{Budget, RestartModel};
 use tailwater_model_check::tiering::TieringModel;
 use tailwater_model_check::verdicts::{VerdictBudget, VerdictModel};
@@ -177,6 +178,59 @@ fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
     ]
 }
 
+fn list_read_models() -> Vec<(&'static str, RestartModel)> {
+    let read = create_read_budget();
+    let without_election = Budget { campaign_count: 0, ..read };
+    let replacement = Budget { membership_step_count: 1, ..without_election };
+    let create_model = |budget| RestartModel::create(3, budget).with_leader();
+    vec![
+        ("reads/delayed", create_model(Budget { delay_count: 1, ..read })),
+        ("reads/two-reads", create_model(Budget { follower_read_count: 2, ..read })),
+        ("reads/unsynced", create_model(Budget { crash_count: 1, ..read })),
+        ("reads/rollback", create_model(Budget { state_loss_count: 1, ..read }).with_follower_backup()),
+        ("reads/two-processes", create_model(Budget { switch_count: 2, ..read }).with_superseded_follower()),
+        ("reads/power-loss", create_model(Budget { power_loss_count: 1, ..read })),
+        ("reads/trust-disk", create_model(Budget { reboot_count: 1, trust_disk_count: 1, ..read })),
+        ("reads/two-elections", create_model(Budget { campaign_count: 2, ..read })),
+        ("reads/snapshots", create_model(Budget { checkpoint_count: 1, ..read })),
+        ("reads/recovery", create_model(Budget { forced_recovery_count: 1, ..read })),
+        ("reads/transfer", create_model(Budget { transfer_count: 1, delay_count: 1, ..without_election })),
+        (
+            "reads/conflicting-log",
+            create_model(Budget { delay_count: 1, ..read }).with_conflicting_follower(),
+        ),
+        ("reads/five-voters", RestartModel::create(5, Budget { proposal_count: 0, ..read }).with_leader()),
+        (
+            "reads/rollback-delayed",
+            create_model(Budget { state_loss_count: 1, delay_count: 1, ..read }).with_follower_backup(),
+        ),
+        ("reads/two-reads-delayed", create_model(Budget { follower_read_count: 2, delay_count: 1, ..read })),
+        ("reads/duplicate", create_model(Budget { duplicate_count: 1, switch_count: 1, ..read })),
+        (
+            "reads/recovery-delayed",
+            create_model(Budget {
+                forced_recovery_count: 1,
+                follower_read_count: 2,
+                delay_count: 1,
+                ..without_election
+            }),
+        ),
+        (
+            "reads/replace-election",
+            RestartModel::create_replacement(
+                2,
+                Budget { campaign_count: 1, proposal_count: 0, ..replacement },
+            ),
+        ),
+        ("reads/replace-leader-write", RestartModel::create_replacement(0, replacement)),
+        ("reads/replace-follower", RestartModel::create_replacement(2, replacement)),
+        (
+            "reads/replace-leader",
+            RestartModel::create_replacement(0, Budget { proposal_count: 0, ..replacement }),
+        ),
+    ]
+}
+
 fn list_copy_models() -> Vec<(&'static str, CopyModel)> {
     let create_model = |restore_count| CopyModel {
         budget: CopyBudget {
@@ -266,7 +320,8 @@ fn main() -> ExitCode {
     let filter = std::env::args().nth(1).unwrap_or_default();
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
     let mut results = Vec::new();
-    for (name, model) in list_restart_models().into_iter().filter(|(name, _)| name.contains(&filter)) {
+    let restart_models = list_restart_models().into_iter().chain(list_read_models());
+    for (name, model) in restart_models.filter(|(name, _)| name.contains(&filter)) {
         results.push(run_check(name, || explore_model(model, thread_count)));
     }
     for (name, model) in list_copy_models().into_iter().filter(|(name, _)| name.contains(&filter)) {

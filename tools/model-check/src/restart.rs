@@ -20,6 +20,8 @@ pub struct Budget {
     pub proposal_count: u8,
     /// Reads on a node that considers itself the leader.
     pub read_count: u8,
+    /// Reads on a follower, each of which asks for all commit notices of the term.
+    pub follower_read_count: u8,
     /// Messages taken out of order.
     pub delay_count: u8,
     /// Process crashes, with or without an unsynced write.
@@ -50,6 +52,8 @@ pub struct Budget {
     pub outdated_copy_count: u8,
     /// Starts on a copy of the backup that only its fingerprint reveals.
     pub undetected_old_copy_count: u8,
+    /// Transfers of the leadership to the next node.
+    pub transfer_count: u8,
     /// Leaders that step down.
     pub resignation_count: u8,
     /// Runs of `cluster recover` that reach any set of nodes. The others keep running.
@@ -94,6 +98,7 @@ pub enum RestartAction {
     Propose(NodeId),
     ProposeAndCrash(NodeId),
     Read(NodeId),
+    ReadOnFollower(NodeId),
     AdvanceMembership(NodeId),
     Restart(NodeId, Fault),
     LosePower,
@@ -103,6 +108,7 @@ pub enum RestartAction {
     BackUp(NodeId),
     Checkpoint(NodeId),
     Resign(NodeId),
+    Transfer(NodeId),
     /// With one bit for each reachable node.
     ForceRecovery(u32),
 }
@@ -134,6 +140,7 @@ impl Budget {
             Campaign(_) => &mut self.campaign_count,
             Propose(_) => &mut self.proposal_count,
             Read(_) => &mut self.read_count,
+            ReadOnFollower(_) => &mut self.follower_read_count,
             AdvanceMembership(_) => &mut self.membership_step_count,
             DeliverAndCrash | ProposeAndCrash(_) | Restart(_, Fault::Crash) => &mut self.crash_count,
             Restart(_, Fault::Reboot) => &mut self.reboot_count,
@@ -143,6 +150,7 @@ impl Budget {
             Restart(_, Fault::OldCopy { has_successor: true }) => &mut self.outdated_copy_count,
             Restart(_, Fault::OldCopy { has_successor: false }) => &mut self.undetected_old_copy_count,
             Resign(_) => &mut self.resignation_count,
+            Transfer(_) => &mut self.transfer_count,
             StartDuplicate(..) => &mut self.duplicate_count,
             SwitchProcess(_) => &mut self.switch_count,
             TrustDisk(_) => &mut self.trust_disk_count,
@@ -249,9 +257,10 @@ impl RestartModel {
                 AdvanceMembership(id),
                 Checkpoint(id),
                 Resign(id),
+                Transfer(id),
             ]);
         } else {
-            actions.push(Campaign(id));
+            actions.extend([Campaign(id), ReadOnFollower(id)]);
         }
         actions.extend([BackUp(id), TrustDisk(id)]);
         actions.extend(cluster.get_node(id).has_duplicate().then_some(SwitchProcess(id)));
@@ -345,6 +354,7 @@ impl Model for RestartModel {
                 cluster.propose_command(id, command);
             }),
             Read(id) => cluster.start_read(id),
+            ReadOnFollower(id) => cluster.start_follower_read(id, LogIndex::MAX)?,
             AdvanceMembership(id) => {
                 cluster.call_replica(id, |replica, _| replica.advance_membership(&self.target, None))?
             }
@@ -357,6 +367,10 @@ impl Model for RestartModel {
             Checkpoint(id) => cluster.write_checkpoint(id, LogIndex::MAX),
             Resign(id) => {
                 cluster.call_replica(id, |replica, environment| replica.resign_leadership(environment))?
+            }
+            Transfer(id) => {
+                let target = NodeId((id.0 + 1) % cluster.list_nodes().count() as u32);
+                cluster.call_replica(id, |replica, _| replica.set_transfer_target(Some(target)))?
             }
             ForceRecovery(nodes) => {
                 last_epoch += 1;

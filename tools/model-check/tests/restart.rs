@@ -1,30 +1,15 @@
 //! The restart protocol within small bounds, and a counterexample for each rule that is switched off.
 
+mod support;
+
+use support::{assert_holds, assert_rule_is_necessary};
 use tailwater_model_check::cluster::{Fault, Weakness};
+use tailwater_model_check::find_counterexample;
 use tailwater_model_check::restart::{Budget, RestartModel};
-use tailwater_model_check::{explore_model, find_counterexample};
 use tailwater_types::{NodeId, RaftBody};
 
 fn create_budget() -> Budget {
     Budget { campaign_count: 1, proposal_count: 1, state_loss_count: 1, ..Budget::default() }
-}
-
-#[track_caller]
-fn assert_holds(model: RestartModel) {
-    let budget = model.budget;
-    let report = explore_model(model, 1);
-    println!("{budget:?}: {} states", report.state_count);
-    assert!(report.counterexample.is_none(), "{:#?}", report.counterexample);
-    assert!(report.state_count > 1000, "only {} states are reachable", report.state_count);
-}
-
-/// The same bounds must hold with the rule, and fail without it.
-#[track_caller]
-fn assert_rule_is_necessary(model: RestartModel, weakness: Weakness) {
-    assert_holds(model.clone());
-    let counterexample = find_counterexample(model.with_weakness(weakness)).expect("no counterexample");
-    println!("{weakness:?}: {} steps: {}", counterexample.actions.len(), counterexample.actions.join(" "));
-    assert_eq!(counterexample.property, "safety");
 }
 
 #[test]

@@ -153,7 +153,10 @@ impl Simulation {
                 cluster.call_replica(id, |replica, environment| replica.check_quorum(environment));
             }
             Step::Propose => drop(cluster.propose_command(id, random.random::<[u8; 8]>().to_vec())),
-            Step::Read => cluster.start_read(id),
+            Step::Read => {
+                cluster.start_read(id);
+                cluster.start_follower_read(id, LogIndex::MAX);
+            }
             Step::Transfer => {
                 let target = random.random::<bool>().then_some(other_id);
                 cluster.call_replica(id, |replica, _| replica.set_transfer_target(target));

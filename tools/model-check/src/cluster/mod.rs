@@ -4,6 +4,7 @@
 //! tests, randomized tests and the model checker all use it. It checks safety after every call.
 
 mod duplicate;
+mod follower_reads;
 mod forced;
 mod history;
 mod node;
@@ -143,7 +144,7 @@ impl Cluster {
         let result = call(&mut node.replica, &mut environment);
         node.replica.replicate_entries(&mut environment);
         self.history.observe_replica(id, &node.replica, previous_commit_index);
-        if let Some(violation) = node.complete_read() {
+        if let Some(violation) = node.complete_read().or(node.complete_follower_read()) {
             self.history.report_violation(violation);
         }
         if !was_removed && node.replica.get_hard_state().removed_at.is_some() {

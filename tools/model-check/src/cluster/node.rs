@@ -6,6 +6,7 @@ use tailwater_raft::{HardState, Replica, SavedReplica};
 use tailwater_types::{Entry, LogIndex, LogPosition, NodeId, RunId, Term, Trust};
 
 use super::duplicate::StopClaim;
+use super::follower_reads::FollowerRead;
 use super::{DuplicateDisk, Envelope, Violation, Weakness};
 
 /// The cause of a restart.
@@ -88,6 +89,7 @@ pub struct Node {
     backup: SavedReplica,
     unsynced_writes: VecDeque<UnsyncedWrite>,
     read: Option<PendingRead>,
+    pub(super) follower_read: Option<FollowerRead>,
     has_lost_state: bool,
     /// Present after a [`Fault::OldCopy`], until the replica is verified again.
     pub(super) old_copy_has_successor: Option<bool>,
@@ -109,6 +111,7 @@ impl Node {
             disk,
             unsynced_writes: VecDeque::new(),
             read: None,
+            follower_read: None,
             has_lost_state: false,
             old_copy_has_successor: None,
             suspicion: None,
@@ -273,7 +276,7 @@ impl Node {
         self.run_id = RunId(self.get_last_run_id().0 + 1);
         self.replica = Replica::open(id, self.run_id, self.disk.clone());
         self.unsynced_writes.clear();
-        (self.read, self.fetched_snapshot) = (None, None);
+        (self.read, self.follower_read, self.fetched_snapshot) = (None, None, None);
     }
 
     pub(super) fn start_read(&mut self, required_index: LogIndex) {

@@ -45,6 +45,18 @@ pub enum Weakness {
     IgnoreSuccessorOfCopy,
     /// It counts entries that a replica has taken while its acknowledgements did not count.
     CountEntriesOfLostReplica,
+    /// A read uses a read index request that was sent before the read began.
+    ShareSentRequest,
+    /// A follower accepts a read index that an earlier run has requested.
+    IgnoreReadRunId,
+    /// The read index request of an unverified or superseded follower confirms the leadership.
+    CountEveryReadRequest,
+    /// A follower's read index is the leader's commit index, even before the first entry of its term is committed.
+    ReadAtCommitIndex,
+    /// A commit notice commits whichever entry the follower has at its index.
+    CommitNoticeUnchecked,
+    /// So does the commit position in a read index response.
+    CommitResponseUnchecked,
 }
 
 impl Weakness {
@@ -68,16 +80,28 @@ impl Weakness {
                 cluster.network.push_back(Envelope { source: *destination, destination: *source, message });
                 cluster.get_node_mut(*destination).replica.request_heartbeat();
             }
+            (Self::ReadAtCommitIndex, RaftBody::ReadIndexResponse { index, committed, .. }) => {
+                *index = committed.index.min(*index);
+            }
             _ => {}
         }
     }
 
     /// Rewrites a message that is being delivered.
     pub(super) fn rewrite_delivery(self, envelope: &mut Envelope, cluster: &Cluster) {
-        let generations = cluster.get_replica(envelope.destination).get_log().get_generations();
+        let log = cluster.get_replica(envelope.destination).get_log();
+        let generations = log.get_generations();
         match (self, &mut envelope.message.body) {
-            (Self::IgnoreRunId, RaftBody::Verify { run_id, .. }) => {
+            (Self::IgnoreRunId, RaftBody::Verify { run_id, .. })
+            | (Self::IgnoreReadRunId, RaftBody::ReadIndexResponse { run_id, .. }) => {
                 *run_id = cluster.get_node(envelope.destination).get_run_id();
+            }
+            (Self::CountEveryReadRequest, RaftBody::ReadIndexRequest { generation, .. }) => {
+                *generation = generations.find_member(envelope.source).map(|member| member.current);
+            }
+            (Self::CommitNoticeUnchecked, RaftBody::CommitNotice { committed })
+            | (Self::CommitResponseUnchecked, RaftBody::ReadIndexResponse { committed, .. }) => {
+                committed.term = log.get_term(committed.index).unwrap_or(committed.term);
             }
             (
                 Self::CountSupersededVotes | Self::CountUnverifiedVotes,
