@@ -119,6 +119,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Stored read cost](stored-read-cost.md) | The CPU time of hot and cold reads, and prefetching for cold scans |
 | [Mass resume](mass-resume.md) | The token queue, TLS tickets, and the shares of tails and gzip |
 | [Pacing reconnections](paced-reconnections.md) | How a stopping or slow node ends its tails, and a failure at full size |
+| [Planned stops](planned-stops.md) | Leading until the tails have left, where they go, and when a cluster has settled |
 | [Admitting reconnecting readers](reader-admission.md) | Verifying the tokens of active readers first, and what an unverified request may cause |
 | [Cluster settings](cluster-settings.md) | Why overrides live in the cluster map |
 | [Cluster top](cluster-top.md) | Finding the busiest streams by sampling on request |

@@ -1353,3 +1353,6 @@ The simulator's checks, the fault harness, the promise check and the load genera
 | Change | Reason |
 |---|---|
 | The harness's `run_with_other_prefix` removes the file `last-address` as well as `object-store` | The node must know no earlier address, like a replacement. With that file, it would wait for the store and exercise nothing |
+| `serve_remaining_tails_while_stopping_node_ends_others` sends `connection: close` | It sees a response's end by that of its connection, which a draining node now keeps open |
+| `start_slowly_before_a_distant_deadline` became `keep_the_lowest_rate_before_a_distant_deadline` | The first 3 s of a drain no longer differ, because no leaderships move in them |
+| Five tests read the text of `cluster status` without expecting exit code 0 | It now fails while groups are unavailable, which `fail_with_cause_beside_stopped_nodes` checks |

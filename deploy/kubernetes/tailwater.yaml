@@ -89,6 +89,8 @@ spec:
       labels: { app: tailwater }
     spec:
       serviceAccountName: tailwater
+      # The preStop hook (75 s), http.shutdown_delay (6 s), http.drain_timeout (300 s) and the rest of a stop (10 s).
+      terminationGracePeriodSeconds: 400
       # Service links would define TAILWATER_PORT and others, which a node refuses as unknown settings.
       enableServiceLinks: false
       securityContext:
@@ -136,8 +138,17 @@ spec:
             timeoutSeconds: 5
             failureThreshold: 6
           lifecycle:
-            # Lets the Service stop sending new connections before the node closes its port.
-            preStop: { exec: { command: [sleep, "5"] } }
+            # Lets the Service stop sending new connections before the node closes its port, and the
+            # previous pod of a rolling update take its groups back. The node stops even if the cluster does not settle.
+            preStop:
+              exec:
+                command:
+                  - sh
+                  - -c
+                  - >-
+                    sleep 5; cd /etc/tailwater/keys &&
+                    TAILWATER_TOKEN=$(tailwater token --keys token-keys.json --all --allow admin)
+                    tailwater cluster wait --timeout 1m --endpoint https://localhost:4437 --ca-file ca.pem
           resources:
             requests: { cpu: "4", memory: 6Gi }
             limits: { memory: 6Gi }

@@ -6,7 +6,9 @@
 #        peak.sh node INDEX [KEY=VALUE]...         on each node's machine, with INDEX from 0
 #        peak.sh restart INDEX [KEY=VALUE]...      the same, after it has stopped the running node
 #        peak.sh wait-ready INDEX...               returns when each of these nodes has been ready, or only slow
-#        peak.sh wait-restart INDEX...             the same, for nodes that stop together, after the first has been stopping or down
+#        peak.sh wait-stop INDEX                   returns when this node is stopping or down
+#        peak.sh wait-restart INDEX...             wait-stop for the first of nodes that stop together, and then wait-ready
+#        peak.sh wait-settled                      returns when the cluster has settled
 #        peak.sh init [OPTION]...                  once, while all nodes run
 #        peak.sh preload SHARD [OPTION]...         on each generator's machine, with SHARD as INDEX/COUNT
 #        peak.sh evict                             once; returns when the history is only in the store
@@ -90,6 +92,11 @@ wait_until_ready() {
   wait_for_readiness '^ok|slower than' "$@"
 }
 
+# Error 7 of curl is a refused connection. Under load, polling all nodes in turn can miss a stop.
+wait_for_stop() {
+  wait_for_readiness 'shutting down|^curl: \(7\)' "$1"
+}
+
 run_node() {
   local index=$1 seeds=() node port settings peer_address
   shift
@@ -155,8 +162,9 @@ store-faults) set_store_faults "$@" ;;
 node) run_node "$@" ;;
 restart) stop_node "$1" && run_node "$@" ;;
 wait-ready) wait_until_ready "$@" ;;
-# Error 7 of curl is a refused connection. Under load, polling all nodes in turn can miss a stop.
-wait-restart) wait_for_readiness 'shutting down|^curl: \(7\)' "$1" && wait_until_ready "$@" ;;
+wait-stop) wait_for_stop "$1" ;;
+wait-restart) wait_for_stop "$1" && wait_until_ready "$@" ;;
+wait-settled) "$program" cluster wait ;;
 init)
   "$program" cluster init --timeout 2m "$@"
   set_store_faults

@@ -22,6 +22,7 @@ LATENCY_BOUNDS_MS = [12, 25, 50, 100, 200, 400, 800]
 PROCESS_COUNTER = re.compile(r"^(run|wait):|_(total|sum|count)($|\{)")
 # A second is degraded if its p99 exceeds that of the first phase's median second by this factor.
 DEGRADED_FACTOR = 3
+PERCENTILE_FRACTIONS = {"p50_ms": 0.5, "p99_ms": 0.99, "p999_ms": 0.999, "p9999_ms": 0.9999, "max_ms": 1}
 
 Sample = defaultdict[str, float]
 Column = Callable[[Sample, Sample], float]
@@ -63,6 +64,7 @@ COLUMNS: dict[str, Column] = {
     "weight": build_gauge("leader_weight"),
     "leaders": build_gauge("leaders"),
     "moves": build_rate("raft_transfers_total"),
+    "tails": build_gauge("http_tails"),
 }
 
 
@@ -106,7 +108,7 @@ def compute_percentiles(rows: list[dict[str, Any]]) -> dict[str, float]:
     ranks = list(accumulate(counts[latency] for latency in latencies))
     return {
         name: latencies[bisect.bisect_left(ranks, fraction * ranks[-1])] / 1000 if ranks else 0
-        for name, fraction in (("p50_ms", 0.5), ("p99_ms", 0.99), ("p999_ms", 0.999))
+        for name, fraction in PERCENTILE_FRACTIONS.items()
     }
 
 
@@ -120,7 +122,7 @@ def print_phases(timeline: list[dict[str, Any]], phases: dict[str, range]) -> No
     p99s = [row["delivery"]["p99_ms"] or math.inf for row in timeline]
     normal_seconds = next(iter(phases.values()))
     limit = DEGRADED_FACTOR * statistics.median(p99s[normal_seconds.start : normal_seconds.stop])
-    names = ["acked/s", "p50", "p99", "p99.9", "worst p99", "errors", "degraded", "recovered"]
+    names = ["acked/s", "p50", "p99", "p99.9", "p99.99", "slowest", "worst p99", "errors", "degraded", "recovered"]
     print(f"\n{f'degraded: over {limit:.0f} ms':24}" + "".join(f"{name:>10}" for name in names))
     for name, seconds in phases.items():
         rows, phase_p99s = (values[seconds.start : seconds.stop] for values in (timeline, p99s))

@@ -162,12 +162,13 @@ impl Node {
         }
     }
 
-    /// Ends the tails at a rate that other nodes can take, the last one at `deadline` at the latest, and waits until few
-    /// remain. The tails go on ending after a cancellation. A node without a ready peer keeps them.
-    pub async fn hand_over_tails(&self, deadline: Instant) {
-        if let Some(running) = self.get_running() {
-            // A hung worker answers no call.
-            _ = timeout_at(deadline, running.hand_over_tails(deadline)).await;
+    /// Makes the node unready from now on, although it keeps its leaderships. Ends the tails at a rate that other nodes can
+    /// take, the last one at `deadline` at the latest, and waits until few remain or their number stops falling. Returns
+    /// whether it has waited. The tails go on ending after that. A node without a ready peer keeps them.
+    pub async fn hand_over_tails(&self, deadline: Instant) -> bool {
+        match self.get_running() {
+            Some(running) => running.hand_over_tails(deadline).await,
+            None => false,
         }
     }
 

@@ -1,14 +1,13 @@
 //! Describes this node and the groups that it leads.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tailwater_placement::{ClusterMap, GroupPlacement, GroupReport, MemberState, NodeReport, NodeUsage};
 use tailwater_raft::has_quorum;
-use tailwater_replication::GroupStatus;
+use tailwater_replication::{GroupStatus, MAX_LEADER_RETURN_DELAY};
 use tailwater_types::{GroupId, NodeId, Priority, SegmentId};
 use tokio::time::Instant;
 
@@ -23,6 +22,7 @@ use crate::run_history::set_flag_file;
 use crate::shared::Shared;
 use crate::worker_request::{ShardSummary, WorkerRequest};
 
+const STOPPING_CAUSE: &str = "the node is shutting down";
 const MIN_LOAD_WINDOW: Duration = Duration::from_millis(500);
 
 /// Turns the led groups' request counters into rates.
@@ -109,8 +109,8 @@ pub(crate) struct Reporter {
     directory_check: Arc<DirectoryCheck>,
     retention: Arc<RetentionAgreement>,
     rejoin_progress: Mutex<RejoinProgress>,
-    /// Whether every voter has caught up once. Until then, stopping another node can stop a group.
-    has_caught_up: AtomicBool,
+    /// When every voter had first caught up. Until then, stopping another node can stop a group.
+    catch_up_time: OnceLock<Instant>,
     load_meter: Mutex<LoadMeter>,
 }
 
@@ -135,7 +135,7 @@ impl Reporter {
             directory_check: directory_check.clone(),
             retention: retention.clone(),
             rejoin_progress: Mutex::new(rejoin_progress),
-            has_caught_up: AtomicBool::new(false),
+            catch_up_time: OnceLock::new(),
             load_meter: Mutex::default(),
         }
     }
@@ -190,15 +190,23 @@ impl Reporter {
     }
 
     fn describe_unreadiness(&self, map: &ClusterMap, summaries: &[ShardSummary]) -> Option<String> {
+        let obstacle = self.describe_obstacle(map, summaries);
+        self.health.tail_drain.find_period().map_or(obstacle, |_| Some(STOPPING_CAUSE.into()))
+    }
+
+    /// Returns why the node should not get writes either.
+    fn describe_obstacle(&self, map: &ClusterMap, summaries: &[ShardSummary]) -> Option<String> {
         let missing_voter_count = self.count_missing_voters(map, summaries);
         let lagging_count: usize = summaries.iter().map(|summary| summary.initially_lagging_count).sum();
-        self.has_caught_up.fetch_or(missing_voter_count + lagging_count == 0, Ordering::Relaxed);
-        let is_catching_up = !self.has_caught_up.load(Ordering::Relaxed);
+        if missing_voter_count + lagging_count == 0 {
+            self.catch_up_time.get_or_init(Instant::now);
+        }
+        let is_catching_up = self.catch_up_time.get().is_none();
         let impairment = self.health.get_impairment();
         match map.get_member_state(self.node.config.node_id) {
             MemberState::Draining | MemberState::Removing => Some("the node is being drained".into()),
             MemberState::Removed => Some("the node is not a member of the cluster".into()),
-            _ if self.health.is_stopping() => Some("the node is shutting down".into()),
+            _ if self.health.is_stopping() => Some(STOPPING_CAUSE.into()),
             _ if let Some(remedy) = self.directory_check.describe_copy() => Some(remedy),
             // Unverified replicas wait for the same cause as the permit.
             _ if matches!(impairment, Some(Impairment::AwaitingPermit | Impairment::Superseded)) => {
@@ -216,6 +224,17 @@ impl Reporter {
                 .or(is_catching_up.then_some(Impairment::CatchingUp))
                 .map(|cause| cause.to_string()),
         }
+    }
+
+    /// After [`MAX_LEADER_RETURN_DELAY`], a group stays away because this node is slow.
+    fn is_reclaiming_groups(&self, map: &ClusterMap, summaries: &[ShardSummary]) -> bool {
+        let is_preferred = |group: GroupId| {
+            group != map.get_metadata_group() && map.get_group(group).voters[0] == self.node.config.node_id
+        };
+        let led_groups = summaries.iter().flat_map(|summary| &summary.led_groups);
+        self.catch_up_time.get().is_none_or(|time| time.elapsed() < MAX_LEADER_RETURN_DELAY)
+            && led_groups.filter(|status| is_preferred(status.group)).count()
+                < map.iter_groups().filter(|(group, _)| is_preferred(*group)).count()
     }
 
     /// Returns why a load balancer should not send requests to this node, if there is a cause.
@@ -250,8 +269,15 @@ impl Reporter {
         lost_replica_count +=
             stream_groups.iter().filter(is_sole_voter).count().saturating_sub(replica_count);
         let disk_space = *shared.disk_space.lock();
+        let (obstacle, is_draining) =
+            (self.describe_obstacle(&map, &summaries), self.health.tail_drain.find_period().is_some());
+        let is_slow = matches!(self.health.get_impairment(), Some(Impairment::Slow(_)));
         let usage = NodeUsage {
-            is_ready: self.describe_unreadiness(&map, &summaries).is_none(),
+            is_ready: obstacle.is_none() && !is_draining,
+            is_draining_tails: obstacle.is_none() && is_draining,
+            is_ejected: is_slow && !is_draining && self.catch_up_time.get().is_some(),
+            is_reclaiming_groups: self.is_reclaiming_groups(&map, &summaries),
+            tail_count: self.health.tail_drain.iter_tail_counts().sum::<usize>() as u64,
             awaits_permit: self.ownership.get_serving_permit() == ServingPermit::Pending,
             awaits_retention: self.retention.is_pending(),
             is_bucket_rolled_back: self.ownership.is_bucket_rolled_back(),

@@ -49,6 +49,8 @@ const _: () = assert!(2 * MAX_MESSAGE_BYTES < MAX_WAL_BATCH_BYTES);
 pub(crate) trait ConditionSource: Send + Sync {
     fn get_node_condition(&self) -> NodeCondition;
 
+    fn record_tail_count(&self, worker: WorkerIndex, tail_count: usize);
+
     fn get_tail_policy(&self) -> TailPolicy;
 }
 
@@ -315,6 +317,7 @@ impl Worker {
 
     fn handle_tick(&mut self, now: Duration) {
         self.update_condition();
+        self.condition_source.record_tail_count(self.index, self.context.router.get_open_tail_count());
         self.context.router.set_tail_policy(self.condition_source.get_tail_policy());
         // The router measures silence only from its own first request, which may come long after the failure.
         for node in self.context.shard.handle_tick(now, self.node.get_wall_time()) {

@@ -78,6 +78,14 @@ pub struct NodeUsage {
     pub upload_backlog_segments: u64,
     /// Files with the state of a diverged replica.
     pub quarantined_replica_count: usize,
+    /// Its open tails.
+    pub tail_count: u64,
+    /// Whether it is not ready only because it moves its tails before a stop.
+    pub is_draining_tails: bool,
+    /// Whether it is not ready only because it is slow.
+    pub is_ejected: bool,
+    /// Whether it has just started, and does not yet lead all groups that prefer it.
+    pub is_reclaiming_groups: bool,
 }
 
 /// The state of one node and of the groups that it leads.

@@ -86,4 +86,5 @@ pub use repair::REPAIR_INTERVAL;
 pub use shard::Shard;
 pub use status::{GroupStatus, LedGroup, ShardStats};
 pub use stored_requests::{Cancellation, StoredJobId};
+pub use successor::MAX_LEADER_RETURN_DELAY;
 pub use wal::WalSink;

@@ -3,12 +3,17 @@
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
-use tailwater_types::{Fitness, NodeId, NodeList};
+use tailwater_types::{Fitness, LeaderCapacity, NodeId, NodeList};
 
 use crate::group::{Context, Group};
 
 /// Leadership returns to the preferred node only after it has been healthy this long.
 const PREFERRED_LEADER_UPTIME: Duration = Duration::from_secs(2);
+/// A busy node returns groups over this further time, because the preferred node's caches and heap are cold after its start.
+const SLOW_RETURN_DURATION: Duration = Duration::from_secs(10);
+/// Each group returns to a fit preferred leader within this time.
+pub const MAX_LEADER_RETURN_DELAY: Duration =
+    PREFERRED_LEADER_UPTIME.saturating_add(SLOW_RETURN_DURATION).saturating_add(Duration::from_secs(1));
 /// A transfer starts only if the target is within this many entries of the commit index.
 const MAX_TRANSFER_LAG: u64 = 1024;
 /// A group is shed only to a node whose commits are faster by this factor, so never to a saturated one.
@@ -73,8 +78,11 @@ impl Group {
     }
 
     fn find_preferred_successor(&self, context: &Context) -> Option<NodeId> {
+        let is_busy = context.condition.limits.leader_capacity.commit_delay.is_some();
+        let rank = if is_busy { LeaderCapacity::get_group_rank(self.id) } else { 0 };
+        let delay = SLOW_RETURN_DURATION * rank.into() / LeaderCapacity::MAX_WEIGHT.into();
         self.target.get_voters().first().copied().filter(|&node| {
-            context.health.is_fit_for(node, PREFERRED_LEADER_UPTIME, context.now)
+            context.health.is_fit_for(node, PREFERRED_LEADER_UPTIME + delay, context.now)
                 && context.health.get_leader_capacity(node).accepts_group(self.id)
                 && self.iter_candidates(context.now).any(|candidate| candidate == node)
         })

@@ -133,6 +133,11 @@ impl RouterHandle {
         self.update_router(|router| router.tails.set_policy(policy));
     }
 
+    /// Returns [`RouterStats::open_tail_count`].
+    pub fn get_open_tail_count(&self) -> usize {
+        self.inspect_router(|router| router.tails.get_open_tail_count())
+    }
+
     /// Returns the current load.
     pub fn get_stats(&self) -> RouterStats {
         self.inspect_router(Router::get_stats)

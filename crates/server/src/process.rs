@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::FutureExt;
-use futures::future::{join, join3, pending, select, try_join_all};
+use futures::future::{join, pending, select, try_join_all};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tailwater_gateway::AccessConfig;
-use tailwater_node::{Node, NodeError, WalCommitter, WorkerLayout};
+use tailwater_node::{Node, NodeError, ROUTE_PROPAGATION_DELAY, WalCommitter, WorkerLayout};
 use tailwater_storage::LocalDisk;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing_subscriber::EnvFilter;
 
 use crate::admin_tasks::AdminTasks;
@@ -40,8 +40,6 @@ const TOKEN_CACHE_DIVISOR: usize = 64;
 const SERVICE_THREAD_COUNT: usize = 2;
 /// Limit on handing over leadership, and again on finishing requests, after SIGTERM.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-/// Limit on moving tails to other nodes, beyond `http.shutdown_delay`.
-const TAIL_HANDOVER_TIMEOUT: Duration = Duration::from_secs(8);
 /// Limit on finishing a start that has begun to claim a clean stop, after SIGTERM.
 const START_COMPLETION_TIMEOUT: Duration = Duration::from_secs(15);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -300,21 +298,32 @@ fn run_wal_committer(mut committer: WalCommitter) -> Result<(), NodeError> {
     Ok(())
 }
 
-/// Leaves the load balancers, hands over leadership and tails, finishes open requests and records a clean stop.
-/// `urgency` ends the waits for load balancers and for tails.
+/// Fails `/readyz` and moves the tails while the node still leads. Then hands over leadership, and waits until load
+/// balancers and routing clients have left.
+async fn drain_node(server: &Server, tail_deadline: Instant) {
+    let (node, start_time) = (&server.node, Instant::now());
+    let delay =
+        if server.health_checks.is_polled() { server.settings.shutdown_delay } else { Duration::ZERO };
+    tracing::info!(
+        "moving tails, and failing /readyz for at least {delay:?} before shutting down; another signal ends the wait"
+    );
+    let has_moved_tails = node.hand_over_tails(tail_deadline).await;
+    if has_moved_tails || !delay.is_zero() {
+        let end_time = Instant::now() + ROUTE_PROPAGATION_DELAY;
+        let end_time = if has_moved_tails { end_time.max(start_time + delay) } else { start_time + delay };
+        _ = timeout_at(end_time, join(node.hand_over_leadership(), pending::<()>())).await;
+    }
+}
+
+/// Drains the node, finishes open requests and records a clean stop. `urgency` ends the waits for load balancers and for tails.
 async fn stop_node(
     server: &Server,
     client_acceptor: tokio::task::AbortHandle,
     urgency: impl Future<Output = ()>,
 ) {
-    let (node, delay, urgency) = (&server.node, server.settings.shutdown_delay, urgency.shared());
-    let tail_deadline = Instant::now() + delay + TAIL_HANDOVER_TIMEOUT;
-    if server.health_checks.is_polled() && urgency.clone().now_or_never().is_none() {
-        tracing::info!("failing /readyz for {delay:?} before shutting down; another signal ends the wait");
-        let handovers =
-            join3(node.hand_over_leadership(), node.hand_over_tails(tail_deadline), pending::<()>());
-        select(urgency.clone(), pin!(timeout(delay, handovers))).await;
-    }
+    let (node, urgency) = (&server.node, urgency.shared());
+    let tail_deadline = Instant::now() + server.settings.shutdown_delay + server.settings.drain_timeout;
+    select(urgency.clone(), pin!(drain_node(server, tail_deadline))).await;
     tracing::info!("shutting down");
     client_acceptor.abort();
     let is_starting = *server.phase.borrow() != Phase::Serving;
@@ -325,6 +334,7 @@ async fn stop_node(
         return;
     }
     server.phase.send_replace(Phase::Draining);
+    // Clients that have returned over their open connections can now only go elsewhere.
     let end_tails = async {
         select(urgency, pin!(node.hand_over_tails(tail_deadline))).await;
         server.phase.send_replace(Phase::Stopping);

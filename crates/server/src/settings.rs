@@ -99,6 +99,7 @@ pub struct Settings {
     /// By default, derived from the bound address of the client listener.
     http_advertise: Option<url::Url>,
     pub(crate) shutdown_delay: Duration,
+    pub(crate) drain_timeout: Duration,
     pub(crate) long_poll_timeout: Duration,
     /// Zero never ends an SSE response.
     pub(crate) sse_rotation_interval: Duration,
@@ -212,6 +213,7 @@ impl Settings {
             http_listen: values.take_value("http.listen")?.unwrap_or(loopback_address(4437)),
             http_advertise: values.take_value("http.advertise")?,
             shutdown_delay: values.take_duration("http.shutdown_delay", 6)?,
+            drain_timeout: values.take_duration("http.drain_timeout", 300)?,
             long_poll_timeout: values.take_duration("http.long_poll_timeout", 20)?,
             max_batch_delay: values
                 .take_optional_duration("node.max_batch_delay")?

@@ -21,6 +21,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_GROUPS: usize = 64;
 const OBJECTS_PER_PASS: usize = 16;
 const CUT_OFF_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+/// After a start, lookups wait this long for [`TieringHost::has_shared_bucket`], without which each also asks the peers.
+const SHARED_BUCKET_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each lookup opens a connection to each other voter.
 pub(crate) const MAX_PEER_LOOKUPS_PER_SECOND: u64 = 100;
 
@@ -52,6 +54,10 @@ struct Retry {
 pub(crate) async fn confirm_objects(host: &impl TieringHost, context: &Arc<TieringContext>) {
     let mut retries = FxHashMap::<(GroupId, PassKind), Retry>::default();
     let mut heartbeat_wait = HeartbeatWait::default();
+    let deadline = Instant::now() + SHARED_BUCKET_TIMEOUT;
+    while !host.has_shared_bucket() && Instant::now() < deadline {
+        sleep(POLL_INTERVAL).await;
+    }
     loop {
         sleep(context.config.get_flush_interval().clamp(POLL_INTERVAL / 2, POLL_INTERVAL)).await;
         if host.is_bucket_suspected() {

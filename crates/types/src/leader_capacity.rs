@@ -36,7 +36,11 @@ impl LeaderCapacity {
 
     /// Returns whether the node is willing to lead `group`. A higher weight accepts a superset.
     pub fn accepts_group(&self, group: GroupId) -> bool {
-        let rank = xxhash_rust::xxh3::xxh3_64(&group.0.to_le_bytes()) % u64::from(Self::MAX_WEIGHT);
-        rank < self.weight.into()
+        Self::get_group_rank(group) < self.weight
+    }
+
+    /// Returns the highest weight that does not accept `group`.
+    pub fn get_group_rank(group: GroupId) -> u8 {
+        (xxhash_rust::xxh3::xxh3_64(&group.0.to_le_bytes()) % u64::from(Self::MAX_WEIGHT)) as u8
     }
 }

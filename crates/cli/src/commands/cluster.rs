@@ -6,6 +6,7 @@ mod restore;
 mod settings;
 mod table;
 mod top;
+mod wait;
 
 use std::io::Write;
 use std::time::{Duration, Instant};
@@ -75,12 +76,15 @@ enum Operation {
         #[arg(long, default_value = "30s", value_parser = tailwater_text::parse_duration)]
         timeout: Duration,
     },
-    /// Show the nodes, and the groups that are unavailable, under-replicated or moving
+    /// Show the nodes, and the groups that are unavailable, under-replicated or moving. Exits with an error unless
+    /// every group is available
     Status {
-        /// Print JSON
+        /// Print JSON, and exit with 0 whatever it says
         #[arg(long)]
         json: bool,
     },
+    /// Wait until the cluster has settled, as between the steps of a rolling restart
+    Wait(wait::WaitArgs),
     /// Show the busiest streams, prefixes and token subjects of the next second
     Top(top::TopArgs),
     /// Change budgets, rates and intervals on all nodes without a restart, or list them
@@ -164,7 +168,15 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
             format_status(&client.wait_for_restore(accept_loss)?)
         }
         Operation::Status { json: true } => serde_json::to_string_pretty(&client.get_status()?)?,
-        Operation::Status { json: false } => format_status(&client.get_status()?),
+        Operation::Status { json: false } => {
+            let status = client.get_status()?;
+            writeln!(std::io::stdout(), "{}", format_status(&status))?;
+            let (missing_count, total_count) =
+                (status.groups_total - status.groups_available, status.groups_total);
+            anyhow::ensure!(missing_count == 0, "{missing_count} of {total_count} groups are not available");
+            return Ok(());
+        }
+        Operation::Wait(args) => client.wait_until_settled(args)?,
         Operation::Top(args) => client.describe_load(&args)?,
         Operation::Set(args) => client.change_settings(args)?,
         Operation::ClaimBucket { accept_loss } => {
@@ -297,8 +309,12 @@ impl ClusterClient {
     fn get_json<T: serde::de::DeserializeOwned>(&self, resource: &str) -> anyhow::Result<T> {
         let url = format!("{}/{resource}", self.base_url);
         let body = read_body(self.agent.get(&url).call()).with_context(|| format!("GET {url} failed"))?;
-        serde_json::from_str(&body).with_context(|| format!("{url} did not return a cluster {resource}"))
+        parse_json(&body, &url, resource)
     }
+}
+
+fn parse_json<T: serde::de::DeserializeOwned>(body: &str, url: &str, resource: &str) -> anyhow::Result<T> {
+    serde_json::from_str(body).with_context(|| format!("{url} did not return a cluster {resource}"))
 }
 
 fn read_body(result: Result<Response<Body>, ureq::Error>) -> anyhow::Result<String> {

@@ -35,6 +35,7 @@ mod random_requests;
 mod recovery;
 mod released_data;
 mod routes;
+mod settlement;
 mod stream_commands;
 mod streams;
 mod support;

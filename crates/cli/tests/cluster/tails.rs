@@ -54,7 +54,7 @@ fn open_many_tails(node_url: &str) -> impl Iterator<Item = String> + use<> {
     let mut socket = TcpStream::connect(node_url.trim_start_matches("http://")).unwrap();
     let body = "{\"stream\": \"chat\", \"offset\": \"-1\"}\n".repeat(1000);
     let head = format!(
-        "POST /v1/read?live=sse&encoding=base64 HTTP/1.1\r\nhost: localhost\r\ncontent-length: {}",
+        "POST /v1/read?live=sse&encoding=base64 HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\ncontent-length: {}",
         body.len()
     );
     socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).unwrap();
@@ -84,6 +84,39 @@ fn serve_remaining_tails_while_stopping_node_ends_others() {
     stream.append_bytes(1, b"late bytes");
     assert!(has_delivery.iter().any(|has_delivery| has_delivery), "all responses have ended at once");
     cluster.terminate_node(0);
+}
+
+#[test]
+fn lead_until_tails_have_left_and_route_new_tails_to_replica_with_fewest() {
+    let mut cluster = start_cluster(ClusterOptions::default().with_setting("http.shutdown_delay", "0s"));
+    let mut stream = RecordedStream::create(&cluster, 0, "chat");
+    wait_until_leaders_balanced(&cluster);
+    // The drain ends one response a second.
+    for node_index in [0; 16].into_iter().chain([1; 2]) {
+        let lines = open_many_tails(cluster.get_node_url(node_index));
+        thread::spawn(move || lines.count());
+    }
+    wait_until("the status has all tails", || {
+        let nodes = &fetch_json(&cluster, 2, "/v1/cluster/status")["nodes"];
+        nodes[0]["tail_count"] == 16_000 && nodes[1]["tail_count"] == 2_000
+    });
+    cluster.send_sigterm(0);
+    wait_until("the map names other nodes for the tails of the draining node's groups", || {
+        let map = fetch_json(&cluster, 2, "/v1/routes");
+        let list_values = |name: &str| map[name].as_array().unwrap();
+        let led_count = list_values("leaders").iter().filter(|leader| **leader == 1).count();
+        let count_groups = |node| list_values("tail_nodes").iter().filter(|pair| pair[1] == node).count();
+        (map["nodes"][0]["ready"] == false && map["nodes"][0]["draining"] == true)
+            && led_count > 0
+            && count_groups(2) + count_groups(3) == led_count
+            && count_groups(2) <= count_groups(3)
+    });
+    stream.append_bytes(0, b"still served");
+    cluster.terminate_node(0);
+    wait_until("the map has no draining node", || {
+        let map = fetch_json(&cluster, 2, "/v1/routes");
+        map["nodes"][0]["draining"] == false && map["tail_nodes"] == serde_json::json!([])
+    });
 }
 
 #[test]

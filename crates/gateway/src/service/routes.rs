@@ -39,11 +39,11 @@ struct CachedMap {
 pub(super) struct RouteMapCache(RefCell<Vec<CachedMap>>);
 
 fn describe_node((&id, node): (&NodeId, &NodeRoute)) -> Value {
-    json!({ "id": id, "url": node.url, "zone": node.zone, "ready": node.is_ready, "route": format_route_key(id), "peers": node.peers[..] })
+    json!({ "id": id, "url": node.url, "zone": node.zone, "ready": node.is_ready, "draining": node.is_draining, "route": format_route_key(id), "peers": node.peers[..] })
 }
 
 fn encode_route_map(
-    RouteMap { nodes, leaders, .. }: &RouteMap,
+    RouteMap { nodes, leaders, tail_nodes, .. }: &RouteMap,
     delimiter: Option<PartitionDelimiter>,
 ) -> Bytes {
     json!({
@@ -51,6 +51,7 @@ fn encode_route_map(
         "partition_delimiter": delimiter,
         "nodes": nodes.iter().map(describe_node).collect::<Vec<_>>(),
         "leaders": leaders,
+        "tail_nodes": tail_nodes,
     })
     .to_string()
     .into()
@@ -63,7 +64,9 @@ fn encode_changes(base: &RouteMap, map: &RouteMap) -> Option<Bytes> {
         map.leaders.iter().enumerate().filter(|&(group, leader)| base.leaders.get(group) != Some(leader));
     base.nodes.keys().all(|id| map.nodes.contains_key(id)).then(|| {
         let (nodes, leaders) = (Vec::from_iter(nodes.map(describe_node)), Vec::from_iter(leaders));
-        json!({ "changed_nodes": nodes, "changed_leaders": leaders }).to_string().into()
+        json!({ "changed_nodes": nodes, "changed_leaders": leaders, "tail_nodes": map.tail_nodes })
+            .to_string()
+            .into()
     })
 }
 
@@ -153,10 +156,13 @@ mod tests {
             serde_json::from_slice(&cache.select_body(&maps, None, base_version).1).unwrap()
         };
         let body = poll_after(|map| map.leaders[7] = NodeId(2), base_version);
-        assert_eq!(body, json!({ "changed_nodes": [], "changed_leaders": [[7, 2]] }));
+        assert_eq!(body, json!({ "changed_nodes": [], "changed_leaders": [[7, 2]], "tail_nodes": [] }));
         let body = poll_after(|map| map.nodes.get_mut(&NodeId(8)).unwrap().is_ready = false, base_version);
-        let node = json!({ "id": 8, "url": "http://node", "zone": "a", "ready": false, "route": "n8", "peers": [9] });
-        assert_eq!(body, json!({ "changed_nodes": [node], "changed_leaders": [[7, 2]] }));
+        let node = json!({ "id": 8, "url": "http://node", "zone": "a", "ready": false, "draining": false, "route": "n8", "peers": [9] });
+        assert_eq!(body, json!({ "changed_nodes": [node], "changed_leaders": [[7, 2]], "tail_nodes": [] }));
+        let body =
+            poll_after(|map| map.tail_nodes.push((tailwater_types::GroupId(7), NodeId(9))), base_version);
+        assert_eq!(body["tail_nodes"], json!([[7, 9]]));
         assert_eq!(poll_after(|_| {}, Some(1))["group_count"], 3072);
         assert_eq!(poll_after(|map| drop(map.nodes.pop_last()), base_version)["group_count"], 3072);
     }

@@ -4,6 +4,7 @@
 //! the periodic traffic is a star. Requests and failover use only the cached map.
 
 mod coordinator;
+mod drain_plan;
 mod hint;
 mod map_cache;
 mod members;

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tailwater_placement::{ClusterMap, MemberState};
+use tailwater_placement::{ClusterMap, MemberState, NodeReport};
 use tailwater_types::{ByteString, GroupId, NodeId, NodeRoute, RouteMap, Slowness, Term};
 
+use super::drain_plan::{DrainPlan, plan_drain};
 use super::peer_lists::PeerLists;
 
 /// At most one in this many nodes is ejected, but always one.
@@ -31,6 +32,12 @@ pub(crate) enum Readiness {
     Unready,
 }
 
+impl Readiness {
+    fn is_ready(self) -> bool {
+        matches!(self, Self::Ready | Self::AwaitingEjection)
+    }
+}
+
 /// What a node says about itself.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Endpoint {
@@ -51,6 +58,8 @@ pub(crate) struct RouteTable {
     version: RouteVersion,
     endpoints: BTreeMap<NodeId, Versioned<Endpoint>>,
     leaders: BTreeMap<GroupId, Versioned<(Term, NodeId)>>,
+    /// `None` for a node that no longer drains its tails. A coordinator of release 0.4 has no entries.
+    drains: BTreeMap<NodeId, Versioned<Option<DrainPlan>>>,
 }
 
 fn set_entry<K: Ord, T: PartialEq>(
@@ -91,6 +100,34 @@ impl RouteTable {
         if let Some(Versioned { value, .. }) = self.endpoints.get(&node) {
             self.set_endpoint(node, Endpoint { readiness: Readiness::Unready, ..value.clone() });
         }
+        self.end_drain(node);
+    }
+
+    /// Follows [`Self::set_endpoint`]. `get_tail_count` returns a node's number of tails in its last report.
+    pub fn update_drain(
+        &mut self,
+        node: NodeId,
+        report: &NodeReport,
+        get_tail_count: impl Fn(NodeId) -> u64,
+    ) {
+        if !report.usage.is_draining_tails {
+            return self.end_drain(node);
+        }
+        let previous_plan = self.find_drain_plan(node).map_or(&[][..], Vec::as_slice);
+        let plan = plan_drain(&report.groups, report.usage.tail_count, previous_plan, |voter| {
+            self.endpoints.get(&voter)?.value.readiness.is_ready().then(|| get_tail_count(voter))
+        });
+        set_entry(&mut self.drains, node, Some(plan), &mut self.version);
+    }
+
+    fn find_drain_plan(&self, node: NodeId) -> Option<&DrainPlan> {
+        self.drains.get(&node)?.value.as_ref()
+    }
+
+    fn end_drain(&mut self, node: NodeId) {
+        if self.drains.contains_key(&node) {
+            set_entry(&mut self.drains, node, None, &mut self.version);
+        }
     }
 
     /// Ignores the late report of a deposed leader.
@@ -108,6 +145,7 @@ impl RouteTable {
             version: self.version,
             endpoints: select_entries(&self.endpoints, base_version),
             leaders: select_entries(&self.leaders, base_version),
+            drains: select_entries(&self.drains, base_version),
         })
     }
 
@@ -123,6 +161,7 @@ impl RouteTable {
                 self.version = changes.version;
                 self.endpoints.extend(changes.endpoints);
                 self.leaders.extend(changes.leaders);
+                self.drains.extend(changes.drains);
             }
             Some(_) => {}
         }
@@ -164,6 +203,7 @@ impl RouteTable {
         peers: &PeerLists,
         own_node: NodeId,
         own_endpoint: &Endpoint,
+        is_draining: bool,
     ) -> RouteMap {
         let nodes = map.iter_members().filter_map(|(node, member)| {
             let Endpoint { url, readiness } =
@@ -175,20 +215,26 @@ impl RouteTable {
                     url: url.clone(),
                     zone,
                     peers: peers.get_peers(node),
-                    is_ready: matches!(readiness, Readiness::Ready | Readiness::AwaitingEjection),
-                    is_draining: false,
+                    is_ready: readiness.is_ready(),
+                    is_draining: if node == own_node {
+                        is_draining
+                    } else {
+                        self.find_drain_plan(node).is_some()
+                    },
                 },
             ))
         });
         let leaders = map.iter_groups().take(map.groups.len() - 1).map(|(group, placement)| {
             self.leaders.get(&group).map_or(placement.voters[0], |entry| entry.value.1)
         });
-        RouteMap {
-            nodes: nodes.collect(),
-            leaders: leaders.collect(),
-            replicas: peers.get_replicas(),
-            tail_nodes: Vec::new(),
+        let leaders: Vec<_> = leaders.collect();
+        let mut tail_nodes = Vec::new();
+        for (node, entry) in &self.drains {
+            let is_led = |(group, _): &&(GroupId, NodeId)| leaders.get(group.0 as usize) == Some(node);
+            tail_nodes.extend(entry.value.iter().flatten().filter(is_led));
         }
+        tail_nodes.sort_unstable();
+        RouteMap { nodes: nodes.collect(), leaders, replicas: peers.get_replicas(), tail_nodes }
     }
 }
 

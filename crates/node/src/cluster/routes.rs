@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tailwater_placement::NodeReport;
+use tailwater_placement::{NodeReport, NodeUsage};
 use tailwater_types::{NodeId, RouteMap, Slowness, Term};
 use tokio::time::Instant;
 
@@ -19,6 +19,7 @@ use crate::worker_request::WorkerRequest;
 struct Subscriber {
     version: RouteVersion,
     reported_at: Instant,
+    tail_count: u64,
 }
 
 #[derive(Default)]
@@ -29,6 +30,7 @@ struct RouteState {
     subscribers: BTreeMap<NodeId, Subscriber>,
     /// As of this node's last report.
     own_endpoint: Option<Endpoint>,
+    is_draining: bool,
     /// What the workers have.
     route_map: Arc<RouteMap>,
 }
@@ -58,19 +60,19 @@ impl RoutePublisher {
     /// Returns this node's endpoint and the version of its table, for a report.
     pub(super) fn update_own_endpoint(
         &self,
-        is_ready: bool,
+        usage: &NodeUsage,
         impairment: Option<Impairment>,
         is_severely_slow: bool,
     ) -> (Endpoint, RouteVersion) {
         let readiness = match impairment {
-            _ if is_ready && is_severely_slow => Readiness::AwaitingEjection,
-            _ if is_ready => Readiness::Ready,
+            _ if usage.is_ready && is_severely_slow => Readiness::AwaitingEjection,
+            _ if usage.is_ready => Readiness::Ready,
             Some(Impairment::Slow(slowness)) => Readiness::Ejected(slowness),
             _ => Readiness::Unready,
         };
         let endpoint = Endpoint { url: self.node.config.client_url.as_str().into(), readiness };
         let state = &mut *self.state.lock();
-        state.own_endpoint = Some(endpoint.clone());
+        (state.own_endpoint, state.is_draining) = (Some(endpoint.clone()), usage.is_draining_tails);
         self.publish_route_map(state);
         (endpoint, state.table.get_version())
     }
@@ -87,8 +89,13 @@ impl RoutePublisher {
         let Some(own_endpoint) = &state.own_endpoint else { return };
         let map = self.cluster.get_map();
         state.peers.update_lists(&map);
-        let route_map =
-            state.table.build_route_map(&map, &state.peers, self.node.config.node_id, own_endpoint);
+        let route_map = state.table.build_route_map(
+            &map,
+            &state.peers,
+            self.node.config.node_id,
+            own_endpoint,
+            state.is_draining,
+        );
         if route_map != *state.route_map {
             let unready_nodes = route_map.nodes.iter().filter(|(_, node)| !node.is_ready).map(|(&id, _)| id);
             let unready_nodes = Arc::new(unready_nodes.collect());
@@ -105,7 +112,8 @@ impl RoutePublisher {
         state.table.begin_term(term);
         // A node gets the whole table in answer to its first report.
         let version = state.table.get_version();
-        let subscribe = |(node, _)| (node, Subscriber { version, reported_at: Instant::now() });
+        let subscribe =
+            |(node, _)| (node, Subscriber { version, reported_at: Instant::now(), tail_count: 0 });
         state.subscribers = map.iter_members().map(subscribe).collect();
     }
 
@@ -117,8 +125,14 @@ impl RoutePublisher {
         version: RouteVersion,
     ) {
         let state = &mut *self.state.lock();
-        state.subscribers.insert(source, Subscriber { version, reported_at: Instant::now() });
+        state.subscribers.insert(
+            source,
+            Subscriber { version, reported_at: Instant::now(), tail_count: report.usage.tail_count },
+        );
         state.table.set_endpoint(source, endpoint);
+        let get_tail_count =
+            |node| state.subscribers.get(&node).map_or(0, |subscriber| subscriber.tail_count);
+        state.table.update_drain(source, report, get_tail_count);
         report.groups.iter().for_each(|led| state.table.set_leader(led.group, led.term, source));
     }
 

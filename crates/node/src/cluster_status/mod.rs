@@ -2,6 +2,7 @@
 
 mod divergence;
 mod remedies;
+mod settlement;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -86,6 +87,12 @@ pub struct ClusterStatus {
     /// Its term, which changes with each election.
     #[serde(default)]
     pub coordinator_term: Option<u64>,
+    /// Whether the next node or zone can stop without disturbing clients.
+    #[serde(default)]
+    pub settled: bool,
+    /// Why it has not `settled`.
+    #[serde(default)]
+    pub unsettled_cause: Option<String>,
     /// Number of groups.
     pub groups_total: usize,
     /// Groups that a reachable node leads.
@@ -170,6 +177,9 @@ pub struct NodeStatus {
     pub leader_count: usize,
     /// Requests a second to those groups, weighted by size.
     pub leader_load: u64,
+    /// Its open tails.
+    #[serde(default)]
+    pub tail_count: u64,
     /// Replicas that it holds.
     pub replica_count: usize,
     /// Replicas whose disk may be outdated, as after a reboot.
@@ -455,8 +465,10 @@ impl StatusCollector {
                  If they are lost, `tailwater cluster claim-bucket --accept-loss` frees the names of archived streams in them."
             ));
         }
-        ClusterStatus {
+        let status = ClusterStatus {
             initialized: true,
+            settled: false,
+            unsettled_cause: None,
             node_id: self.node.config.node_id.0,
             cluster_id: Some(self.cluster.descriptor.cluster_id.to_string()),
             cluster_version: reports.values().map(|report| report.accepted_versions.oldest.0).max(),
@@ -488,7 +500,9 @@ impl StatusCollector {
             replicas: map.replica_count,
             remedies,
             nodes,
-        }
+        };
+        let unsettled_cause = settlement::find_unsettled_cause(&status, reports);
+        ClusterStatus { settled: unsettled_cause.is_none(), unsettled_cause, ..status }
     }
 
     fn describe_nodes(&self, map: &ClusterMap, results: &PollResults) -> Vec<NodeStatus> {
@@ -510,6 +524,7 @@ impl StatusCollector {
                 is_ready: usage.is_ready,
                 leader_count: led_groups.clone().count(),
                 leader_load: led_groups.map(|report| u64::from(report.load)).sum(),
+                tail_count: usage.tail_count,
                 replica_count: usage.replica_count,
                 unverified_replica_count: usage.unverified_replica_count,
                 lost_replica_count: usage.lost_replica_count,

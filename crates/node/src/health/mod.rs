@@ -8,20 +8,23 @@ mod commit_meter;
 mod leader_weight;
 mod limits;
 mod pacer;
+mod tail_drain;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tailwater_replication::{LoadLimits, NodeCondition, ShardHealth};
 use tailwater_router::TailPolicy;
-use tailwater_types::{Fitness, Slowness};
+use tailwater_types::{Fitness, Slowness, WorkerIndex};
 use tokio::time::{Instant, sleep};
 
 use self::assessment::Assessor;
 use self::limits::LoadController;
 use self::pacer::{BackgroundLoad, TrafficClasses};
+pub(crate) use self::tail_drain::DrainPeriod;
+use self::tail_drain::TailDrain;
 use crate::cluster::{ClusterView, RoutePublisher};
 use crate::impairment::Impairment;
 use crate::local_node::LocalNode;
@@ -63,8 +66,7 @@ pub(crate) struct HealthMonitor {
     shared: Arc<Shared>,
     state: Mutex<Health>,
     is_stopping: AtomicBool,
-    /// When a stopping node must have ended its tails.
-    tail_deadline: OnceLock<Instant>,
+    pub(crate) tail_drain: TailDrain,
 }
 
 impl HealthMonitor {
@@ -83,7 +85,7 @@ impl HealthMonitor {
             shared: shared.clone(),
             state: Mutex::default(),
             is_stopping: AtomicBool::new(false),
-            tail_deadline: OnceLock::new(),
+            tail_drain: TailDrain::new(node.config.worker_count),
         }
     }
 
@@ -124,14 +126,9 @@ impl HealthMonitor {
         self.is_stopping.load(Ordering::Relaxed)
     }
 
-    /// Only the first call has an effect.
-    pub(crate) fn set_tail_deadline(&self, deadline: Instant) {
-        self.tail_deadline.get_or_init(|| deadline);
-    }
-
-    /// Returns the deadline of a stopping node, if its readers have another node to go to.
-    pub(crate) fn find_tail_deadline(&self) -> Option<Instant> {
-        self.tail_deadline.get().copied().filter(|_| self.routes.has_other_ready_node())
+    /// Returns `None` unless the node is about to stop, and its readers have another node to go to.
+    pub(crate) fn find_drain_period(&self) -> Option<DrainPeriod> {
+        self.tail_drain.find_period().filter(|_| self.routes.has_other_ready_node())
     }
 
     /// Also tells the coordinator at once of what changes the route map.
@@ -255,12 +252,18 @@ impl ConditionSource for HealthMonitor {
         }
     }
 
+    fn record_tail_count(&self, worker: WorkerIndex, tail_count: usize) {
+        self.tail_drain.set_tail_count(worker, tail_count);
+    }
+
     fn get_tail_policy(&self) -> TailPolicy {
         match self.get_impairment() {
             Some(Impairment::CutOff | Impairment::Superseded) => {
                 TailPolicy::EndAll { remaining_time: Duration::ZERO }
             }
-            _ if let Some(deadline) = self.find_tail_deadline() => {
+            _ if let Some(DrainPeriod { start_time, deadline }) = self.find_drain_period()
+                && start_time <= Instant::now() =>
+            {
                 TailPolicy::EndAll { remaining_time: deadline.saturating_duration_since(Instant::now()) }
             }
             Some(Impairment::Slow(_)) => TailPolicy::EndActive,

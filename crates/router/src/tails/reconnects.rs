@@ -6,7 +6,6 @@
 //! never wait for idle ones.
 
 use std::cell::Cell;
-use std::mem::discriminant;
 use std::time::Duration;
 
 use tailwater_types::RequestContext;
@@ -20,8 +19,6 @@ const MIN_PERMIT_RATE: f64 = 1_000.0;
 const ROTATION_PERMIT_RATE: f64 = 125.0;
 /// The most unused permits beyond those of one tick, and the most that active readers may overdraw.
 const BURST_PERMIT_COUNT: f64 = 100.0;
-/// A stop begins at the lowest rate, because the other nodes are then taking over its leaderships and subscriptions.
-const SLOW_START_TIME: Millis = 3_000;
 /// Bounds the rate at and after a deadline.
 const MIN_REMAINING_TIME: Duration = Duration::from_millis(200);
 /// Outlasts an election.
@@ -49,8 +46,6 @@ pub enum TailPolicy {
 #[derive(Default)]
 pub(super) struct Reconnects {
     policy: TailPolicy,
-    /// When the kind of `policy` last changed.
-    policy_time: Millis,
     /// Negative after an overdraft, or after the end of a response with many tails.
     permit_count: Cell<f64>,
     refill_time: Millis,
@@ -75,9 +70,6 @@ impl Reconnects {
 
 impl Tails {
     pub fn set_policy(&mut self, policy: TailPolicy) {
-        if discriminant(&policy) != discriminant(&self.reconnects.policy) {
-            self.reconnects.policy_time = self.now;
-        }
         self.reconnects.policy = policy;
     }
 
@@ -119,12 +111,6 @@ impl Tails {
         let rate = match self.reconnects.policy {
             TailPolicy::Keep => ROTATION_PERMIT_RATE,
             TailPolicy::EndActive => MIN_PERMIT_RATE,
-            TailPolicy::EndAll { remaining_time }
-                if self.now < self.reconnects.policy_time + SLOW_START_TIME
-                    && remaining_time.as_millis() > u128::from(SLOW_START_TIME) =>
-            {
-                MIN_PERMIT_RATE
-            }
             TailPolicy::EndAll { remaining_time } => MIN_PERMIT_RATE
                 .max(self.readers.len() as f64 / remaining_time.max(MIN_REMAINING_TIME).as_secs_f64()),
         };

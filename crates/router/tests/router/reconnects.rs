@@ -81,10 +81,9 @@ fn end_tails_at_an_even_rate_until_the_deadline() {
 }
 
 #[test]
-fn start_slowly_before_a_distant_deadline() {
-    let counts = Readers::open(Harness::new(), 11_000).count_endings(7);
-    assert!(counts[..3].iter().all(|&count| count <= 1_150), "{counts:?}");
-    assert!(counts[3..].iter().all(|count| (1_700..=2_100).contains(count)), "{counts:?}");
+fn keep_the_lowest_rate_before_a_distant_deadline() {
+    let counts = Readers::open(Harness::new(), 5_000).count_endings(7);
+    assert!(counts[..4].iter().all(|count| (950..=1_150).contains(count)), "{counts:?}");
 }
 
 #[test]

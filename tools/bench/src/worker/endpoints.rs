@@ -27,6 +27,8 @@ struct Probe {
 pub struct EndpointState {
     is_suspended: bool,
     is_listed_as_unready: bool,
+    /// Whether the map lists it as available for all requests except new tails.
+    pub is_draining: bool,
     /// Whether its latest probe has got neither a response nor a refusal in time.
     is_silent: bool,
     probe: Option<Probe>,
@@ -37,6 +39,10 @@ impl Worker<'_> {
     pub(super) fn is_available(&self, index: u16) -> bool {
         let state = &self.endpoints[usize::from(index)];
         !state.is_suspended && !state.is_listed_as_unready
+    }
+
+    fn accepts_tails(&self, index: u16) -> bool {
+        self.is_available(index) && !self.endpoints[usize::from(index)].is_draining
     }
 
     pub(super) fn is_silent(&self, index: u16) -> bool {
@@ -53,11 +59,24 @@ impl Worker<'_> {
         self.routes.iter_preferred_endpoints(name_hash).find(|&index| self.is_available(index))
     }
 
-    /// Chooses uniformly among the available endpoints. A retry passes its `failed_index`.
+    /// Returns the endpoint that the map names for a stream's tails, or else its leader, if that accepts tails.
+    pub(super) fn find_tail_endpoint(&self, name_hash: u64) -> Option<u16> {
+        let indexes = [self.routes.get_tail_endpoint(name_hash), self.routes.get_leader_endpoint(name_hash)];
+        indexes.into_iter().flatten().find(|&index| self.accepts_tails(index))
+    }
+
+    /// Like [`Self::find_tail_endpoint`], but falls back on a peer of the leader.
+    pub(super) fn find_tail_endpoint_or_peer(&self, name_hash: u64) -> Option<u16> {
+        self.find_tail_endpoint(name_hash).or_else(|| {
+            self.routes.iter_preferred_endpoints(name_hash).find(|&index| self.accepts_tails(index))
+        })
+    }
+
+    /// Chooses uniformly among the ready endpoints. A retry passes its `failed_index`.
     pub(super) fn choose_endpoint(&mut self, preferred_index: Option<u16>, failed_index: Option<u16>) -> u16 {
         let all_indexes = 0..self.endpoints.len() as u16;
         let (random_index, draw) = (self.rng.random_range(all_indexes.clone()), self.rng.random::<u32>());
-        let is_eligible = |index: &u16| Some(*index) != failed_index && self.is_available(*index);
+        let is_eligible = |index: &u16| Some(*index) != failed_index && self.accepts_tails(*index);
         if let Some(index) = preferred_index.filter(is_eligible).or(Some(random_index).filter(is_eligible)) {
             return index;
         }
@@ -183,7 +202,8 @@ impl Worker<'_> {
             return;
         }
         self.endpoints[index].is_silent &= !matches!(event, Event::Head(_));
-        let interval = if matches!(event, Event::Head(head) if head.status < 500) {
+        let is_draining = self.endpoints[index].is_draining;
+        let interval = if matches!(event, Event::Head(head) if head.status < 500 || is_draining) {
             if std::mem::take(&mut self.endpoints[index].is_suspended) {
                 self.complete_failovers(index as u16);
             }

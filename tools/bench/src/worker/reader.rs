@@ -222,9 +222,11 @@ impl Worker<'_> {
             };
         // The readers of the viral stream spread over all endpoints.
         let is_routed = self.routes.has_map() && reader.cursor.key.kind != StreamKind::Viral;
-        let leader_index = is_routed
-            .then(|| self.find_leader_or_peer(reader.cursor.key.hash_name(self.routes.partition_delimiter)))
-            .flatten();
+        let name_hash = is_routed.then(|| reader.cursor.key.hash_name(self.routes.partition_delimiter));
+        let leader_index = name_hash.and_then(|name_hash| match reader.purpose {
+            Purpose::CatchUp { .. } => self.find_leader_or_peer(name_hash),
+            Purpose::Tail { .. } | Purpose::Blocked => self.find_tail_endpoint_or_peer(name_hash),
+        });
         self.readers[index].redirect_count = 0;
         let endpoint_index =
             leader_index.unwrap_or_else(|| self.choose_endpoint(preferred_endpoint, failed_endpoint));
@@ -235,7 +237,7 @@ impl Worker<'_> {
     pub(super) fn reroute_reader(&mut self, stream_index: usize) {
         let Stream { reader_index: Some(index), .. } = self.streams[stream_index] else { return };
         let name_hash = self.get_name_hash(stream_index);
-        match self.find_leader(name_hash) {
+        match self.find_tail_endpoint(name_hash) {
             Some(leader_index) => self.move_reader(index as usize, leader_index),
             None => self.fail_over_reader(index as usize, 1.0),
         }

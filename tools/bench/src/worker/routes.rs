@@ -17,6 +17,8 @@ const MIN_POLL_INTERVAL: u64 = 50 * MILLISECOND;
 struct RouteMap {
     nodes: Vec<RouteNode>,
     leaders: Vec<u32>,
+    #[serde(default)]
+    tail_nodes: Vec<(u32, u32)>,
     partition_delimiter: Option<PartitionDelimiter>,
 }
 
@@ -25,6 +27,8 @@ struct RouteNode {
     id: u32,
     url: Option<String>,
     ready: bool,
+    #[serde(default)]
+    draining: bool,
     #[serde(default)]
     peers: Vec<u32>,
 }
@@ -41,6 +45,8 @@ pub struct Routes {
     leader_endpoints: Vec<Option<u16>>,
     /// The node ID of each group's leader in the last map. A response may have named a newer one.
     listed_leaders: Vec<u32>,
+    /// The endpoint of new tails, for each group whose leader should not get them.
+    tail_endpoints: FxHashMap<u32, u16>,
     /// The endpoint of each node ID.
     node_endpoints: FxHashMap<u32, u16>,
     /// The endpoints of each endpoint's replication peers.
@@ -63,6 +69,11 @@ impl Routes {
 
     pub fn get_leader_endpoint(&self, name_hash: u64) -> Option<u16> {
         self.leader_endpoints[name_hash.checked_rem(self.leader_endpoints.len() as u64)? as usize]
+    }
+
+    pub fn get_tail_endpoint(&self, name_hash: u64) -> Option<u16> {
+        let group = name_hash.checked_rem(self.leader_endpoints.len() as u64)?;
+        self.tail_endpoints.get(&(group as u32)).copied()
     }
 
     /// Iterates over the endpoints of a stream's leader and then of that node's peers, in the order of the client libraries.
@@ -155,12 +166,14 @@ impl Worker<'_> {
     fn apply_route_map(&mut self, map: &RouteMap, source_index: u16, entity_tag: HeaderValue) {
         let mut node_endpoints = FxHashMap::default();
         let mut is_ready = vec![true; self.endpoints.len()];
+        let mut is_draining = vec![false; self.endpoints.len()];
         let has_ready_node = map.nodes.iter().any(|node| node.ready);
         for node in &map.nodes {
             let entry = self.routes.endpoints_by_url.entry(node.url.clone().unwrap_or_default());
             if let Some(index) = *entry.or_insert_with_key(|url| self.run.client.find_endpoint(url)) {
                 node_endpoints.insert(node.id, index);
-                is_ready[usize::from(index)] = node.ready;
+                is_ready[usize::from(index)] = node.ready || node.draining;
+                is_draining[usize::from(index)] = node.draining && has_ready_node;
             }
         }
         // An unready node may be partitioned, so its map is only trusted about the node itself.
@@ -169,6 +182,7 @@ impl Worker<'_> {
         if !is_ready[usize::from(source_index)] && has_alternative && self.routes.has_map() {
             self.routes.entity_tag.clear();
             self.routes.mark_stale();
+            self.endpoints[usize::from(source_index)].is_draining = false;
             return self.set_listed_readiness(source_index, false);
         }
         self.routes.entity_tag = entity_tag;
@@ -183,8 +197,11 @@ impl Worker<'_> {
             .iter()
             .filter_map(|node| Some((*node_endpoints.get(&node.id)?, list_peers(node))))
             .collect();
+        let find_endpoint = |(group, id): &(u32, u32)| Some((*group, *node_endpoints.get(id)?));
+        self.routes.tail_endpoints = map.tail_nodes.iter().filter_map(find_endpoint).collect();
         self.routes.update_leaders(&map.leaders, node_endpoints);
         for (index, is_ready) in is_ready.into_iter().enumerate() {
+            self.endpoints[index].is_draining = is_draining[index];
             self.set_listed_readiness(index as u16, is_ready || !has_ready_node);
         }
     }

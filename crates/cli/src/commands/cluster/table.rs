@@ -33,6 +33,7 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
             None => format!("Metadata: map version {map_version}, no coordinator"),
         },
     ];
+    lines.extend(status.unsettled_cause.as_ref().map(|cause| format!("Not settled: {cause}")));
     lines.extend(format_remaining_times(status));
     lines.extend(format_versions(status));
     for (label, count, ids) in [

@@ -59,6 +59,11 @@ impl CommandOutput {
         self.exit_code == Some(0)
     }
 
+    /// Returns standard output, whatever the exit code.
+    pub fn into_text(self) -> String {
+        String::from_utf8(self.stdout).unwrap()
+    }
+
     /// Returns standard output.
     #[track_caller]
     pub fn expect_success(self) -> Vec<u8> {

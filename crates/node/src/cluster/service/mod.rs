@@ -161,7 +161,7 @@ impl ClusterAgent {
                 self.cluster.hint.lock().take_untried_node().unwrap_or(voters[attempt % voters.len()])
             });
             let (endpoint, route_version) = self.routes.update_own_endpoint(
-                report.usage.is_ready,
+                &report.usage,
                 self.health.get_impairment(),
                 self.health.is_severely_slow(),
             );
