@@ -1,6 +1,6 @@
 //! A connection's access to the resources of its worker.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::hash::{BuildHasher, RandomState};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use crate::protocol::request::ReadQuery;
 use crate::scheduler::Scheduler;
 use crate::service::{ReadGate, TokenHistory};
 use crate::unsent_pages::UnsentPages;
+use crate::writers::{PoolMembership, WriteCharge, WriterAccounts};
 use crate::{ClientBudgets, GatewayMetrics};
 
 const MAX_FIRST_READ_COUNT: usize = 256;
@@ -28,16 +29,23 @@ pub struct WorkerResources {
     pub scheduler: Scheduler,
     pub read_gate: ReadGate,
     pub load_sampler: LoadSampler,
+    pub writers: WriterAccounts,
     pub page_cache: Backlog,
     /// Unsent output and incomplete input.
     pub backlog: Backlog,
 }
 
-/// One connection, which is the unit of fairness.
+/// One connection.
 pub struct Client {
     pub worker: Rc<WorkerResources>,
     pub connection_id: ClientId,
     pub token_history: Rc<TokenHistory>,
+    /// The source of the writes without a token.
+    pub address_id: Cell<ClientId>,
+    /// That of the last write.
+    membership: Cell<Option<PoolMembership>>,
+    /// The most writes that the connection has had in progress at once.
+    max_write_count: Cell<usize>,
     start_time: Instant,
     page_budget: OnceCell<Budget>,
     cold_page_budget: OnceCell<Budget>,
@@ -52,6 +60,9 @@ impl Client {
             worker,
             connection_id: ClientId(RandomState::new().hash_one(0)),
             token_history: Rc::default(),
+            address_id: Cell::default(),
+            membership: Cell::default(),
+            max_write_count: Cell::default(),
             start_time: Instant::now(),
             page_budget: OnceCell::new(),
             cold_page_budget: OnceCell::new(),
@@ -69,6 +80,22 @@ impl Client {
     /// Like [`Self::get_client_id`], for a request whose token has `subject_id`.
     pub fn choose_client_id(&self, subject_id: Option<ClientId>) -> ClientId {
         subject_id.unwrap_or(self.connection_id)
+    }
+
+    /// Classifies a write whose token has `subject_id`. The connection has recently had `other_count` others in progress.
+    pub fn begin_write(&self, subject_id: Option<ClientId>, other_count: usize) -> WriteCharge {
+        self.max_write_count.update(|count| count.max(other_count + 1));
+        let membership = PoolMembership::new(subject_id, self.address_id.get(), self.max_write_count.get());
+        self.membership.set(Some(membership));
+        self.worker.writers.begin_write(membership, other_count)
+    }
+
+    /// Returns the pool of the connection's last write, while its account is busy.
+    pub fn find_busy_pool(&self) -> Option<ClientId> {
+        self.membership
+            .get()
+            .filter(|&membership| self.worker.writers.is_busy(membership))
+            .map(|membership| membership.pool_id)
     }
 
     pub fn get_budgets(&self) -> &ClientBudgets {

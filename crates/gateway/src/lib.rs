@@ -6,7 +6,7 @@
 //! - `service` executes requests through the worker's router, and produces response bodies.
 //! - `transport` runs connections over the sessions of `tailwater-http`, and enforces the limits on slow clients.
 //!
-//! `budgets` bounds the memory of all layers, and `scheduler` divides their time.
+//! `budgets` bounds the memory of all layers, `scheduler` divides their time, and `writers` decides whose share a write uses.
 
 mod admin;
 mod backlog;
@@ -24,6 +24,7 @@ mod startup;
 mod transport;
 mod unsent_pages;
 mod wake_queue;
+mod writers;
 
 pub use admin::{AdminHandler, AdminRequest, AdminResponse};
 pub use budgets::ClientBudgets;

@@ -43,6 +43,8 @@ pub struct GatewayMetrics {
     pub timed_out_connections: Metric,
     /// Writes refused because of overload.
     pub shed_writes: Metric,
+    /// Appends, creations and batches of connections or sources with many writes in progress.
+    pub busy_writes: Metric,
     /// Requests received.
     pub requests: Metric,
     /// Appends acknowledged, without duplicates.

@@ -143,12 +143,6 @@ impl RouterHandle {
         self.inspect_router(Router::get_stats)
     }
 
-    /// Returns `None` if a client's write to `name` is admitted. If it is to be refused because of overload,
-    /// returns the time until the stream's next turn.
-    pub fn check_shedding(&self, name: &StreamName, class: ClientClass) -> Option<Duration> {
-        self.inspect_router(|router| router.requests.check_shedding(name, class))
-    }
-
     /// Executes `operation` at most once, retrying through elections for up to 20 s.
     ///
     /// The request is submitted by this call, not by the first poll. Dropping the future stops the
@@ -179,7 +173,7 @@ impl RouterHandle {
         condition: Option<IncarnationCondition>,
         class: ClientClass,
     ) -> impl Future<Output = (Result<Outcome, RouteError>, RequestTiming)> + Unpin + use<> {
-        self.submit_write_with_timeout(name, operation, condition, class, Duration::MAX)
+        self.submit_write_with_timeout(name, operation, condition, class.into(), Duration::MAX)
     }
 
     /// Reads one page, which is shorter than `request.max_bytes` under memory pressure.

@@ -37,7 +37,7 @@ pub use procedures::{
     FeedTaskRunner, ForkRequest, FromOutcome, Listing, MAX_LISTING_COUNT, NewestStreams, PendingTaskRunner,
     ProcedureError, PurgeResult, SortError,
 };
-pub use requests::{ClientClass, RequestTiming};
+pub use requests::{ClientClass, FairQueue, RequestTiming, Writer};
 pub use router::RouterStats;
 pub use tail::Tail;
 pub use tails::{TailPolicy, WatchOutcome};

@@ -225,11 +225,12 @@ async fn serve_clients(
             (Ok(stream), Some(config)) => {
                 let gateway = gateway.clone();
                 spawn_local(async move {
+                    let address = stream.peer_addr().ok().map(|address| address.ip());
                     let turn = gateway.acquire_handshake_turn();
                     if let Some(stream) =
                         Box::pin(gateway.run_handshake(accept_tls_client(&config, stream, turn))).await
                     {
-                        gateway.serve_tls_connection(stream).await;
+                        gateway.serve_tls_connection(stream, address).await;
                     }
                     release_connection();
                 });

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Either, select};
 use tailwater_budget::Reservation;
-use tailwater_router::ClientClass;
+use tailwater_router::{ClientClass, Writer};
 use tailwater_types::ByteString;
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
@@ -68,14 +68,15 @@ impl RequestDispatcher {
     /// Submits `items` in order. The head waits for the first results, so that they share a packet.
     pub(super) async fn execute_batch(
         self: &Rc<Self>,
-        class: ClientClass,
+        writer: Writer,
         items: Vec<BatchItem>,
         deadline: Deadline,
         permit: RequestPermit,
     ) -> Result<Response, Problem> {
         items.iter().flatten().for_each(|(head, _)| self.service.router.prefetch_route(&head.name));
         let budgets = &self.service.metrics.budgets;
-        let budget = if class == ClientClass::LowRate { &budgets.uploads } else { &budgets.bulk_uploads };
+        let budget =
+            if writer.class == ClientClass::LowRate { &budgets.uploads } else { &budgets.bulk_uploads };
         let Some(reservation) = budget.try_reserve_bytes((items.len() + 1) * RESULT_BYTES) else {
             let problem = Problem::new(ErrorCode::Overloaded, "too many batches are in progress");
             let problem = self.service.delay_write_retry(problem);
@@ -85,10 +86,24 @@ impl RequestDispatcher {
         let (reservation, (sender, mut lines)) =
             (Rc::new(RefCell::new(BatchMemory { results: reservation, permit })), mpsc::unbounded_channel());
         if items.iter().map(get_byte_count).sum::<usize>() > MAX_LIVE_BATCH_BYTES {
-            self.submit_in_parts(items, deadline, sender, &reservation).await;
+            self.submit_in_parts(
+                items,
+                Writer { class: ClientClass::Busy, ..writer },
+                deadline,
+                sender,
+                &reservation,
+            )
+            .await;
         } else {
             self.service.worker.scheduler.record_live_work();
-            spawn_local(self.clone().collect_results(0, items, class, deadline, sender, reservation.clone()));
+            spawn_local(self.clone().collect_results(
+                0,
+                items,
+                writer,
+                deadline,
+                sender,
+                reservation.clone(),
+            ));
         }
         let head = ResponseHead {
             content_type: Some(ByteString::from_static("application/x-ndjson")),
@@ -109,6 +124,7 @@ impl RequestDispatcher {
     async fn submit_in_parts(
         self: &Rc<Self>,
         items: Vec<BatchItem>,
+        writer: Writer,
         deadline: Deadline,
         sender: mpsc::UnboundedSender<HeldBytes>,
         reservation: &Rc<RefCell<BatchMemory>>,
@@ -132,7 +148,7 @@ impl RequestDispatcher {
             let results = self.clone().collect_results(
                 first_index,
                 part,
-                ClientClass::Busy,
+                writer,
                 deadline,
                 sender.clone(),
                 reservation.clone(),
@@ -146,7 +162,7 @@ impl RequestDispatcher {
         self: Rc<Self>,
         first_index: usize,
         items: Vec<BatchItem>,
-        class: ClientClass,
+        writer: Writer,
         deadline: Deadline,
         sender: mpsc::UnboundedSender<HeldBytes>,
         reservation: Rc<RefCell<BatchMemory>>,
@@ -156,7 +172,7 @@ impl RequestDispatcher {
         let (mut lines, mut shed_items, mut refusal_delay) = (Vec::new(), Vec::new(), Duration::ZERO);
         let mut large_appends = Vec::new();
         for (index, item) in (first_index..).zip(items) {
-            if let Some(delay) = self.service.shed_item(&item, class) {
+            if let Some(delay) = self.service.shed_item(&item, writer) {
                 shed_items.push((index, item.ok().map(|(head, _)| (head.name, true))));
                 refusal_delay = refusal_delay.max(delay);
                 continue;
@@ -166,7 +182,7 @@ impl RequestDispatcher {
                     if append.get_byte_count() > SMALL_BODY_BYTES {
                         large_appends.push((index, append.clone()));
                     }
-                    appends.push((index, self.service.submit_append(append, class, timeout)));
+                    appends.push((index, self.service.submit_append(append, writer, timeout)));
                 }
                 Err(problem) => self.record_result(index, Err(problem), &mut lines),
             }

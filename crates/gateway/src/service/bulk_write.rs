@@ -77,7 +77,7 @@ impl StreamService {
             let submit = async || {
                 is_submitted.set(true);
                 let result = self
-                    .submit_append(append.clone(), ClientClass::Busy, deadline.get_remaining_time())
+                    .submit_append(append.clone(), ClientClass::Busy.into(), deadline.get_remaining_time())
                     .await;
                 is_submitted.set(false);
                 result

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tailwater_access::{Grant, ResumeTicket};
-use tailwater_router::UnnamedWait;
+use tailwater_router::{ClientClass, UnnamedWait, Writer};
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{ByteString, ClientId, ClusterId, GroupId};
 
@@ -18,7 +18,7 @@ use super::deadline::Deadline;
 use super::delays::{find_renewed_stream, needs_periodic_reports, report_delays};
 use super::permit::{PermitRequest, RequestPermit, compute_head_charge};
 use super::routes::{ROUTES_PATH, parse_base_version};
-use super::shedding::{MIN_REFUSAL_DELAY, classify_client};
+use super::shedding::MIN_REFUSAL_DELAY;
 use super::timing::TraceOptions;
 use super::token_priority::TailPosition;
 use super::token_queue::{TokenUse, Verification};
@@ -35,6 +35,7 @@ use crate::protocol::multi_tail::{MAX_MULTI_TAIL_BODY_BYTES, MultiTailQuery, is_
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::{ReadMode, RequestHead, STREAM_PATH_PREFIX, StreamRequest, find_encoded_name};
 use crate::protocol::response::{CachePolicy, ResponseHead};
+use crate::writers::WriteCharge;
 use crate::{AdminHandler, AdminRequest, Credentials};
 
 /// Largest body of a request outside `/v1/stream/`.
@@ -66,8 +67,8 @@ pub struct ParsedRequest {
     pub head_charge_bytes: usize,
     /// Whether its refusal has been reported with the names in its body.
     is_refusal_reported: bool,
-    /// The connection's other writes in progress.
-    write_count: usize,
+    /// Present for an admitted or shed request that [`Route::adds_data`].
+    write_charge: Option<WriteCharge>,
     /// Present if the request is shed.
     refusal_delay: Option<Duration>,
     /// The part of the deadline that the token's verification and the upload have used.
@@ -107,6 +108,10 @@ impl Route {
             Self::Stream(StreamRequest::Read(query)) => query.mode != ReadMode::LongPoll,
             route => !matches!(route, Self::Admin(_)),
         }
+    }
+
+    fn adds_data(&self) -> bool {
+        matches!(self, Self::Batch(_) | Self::Stream(StreamRequest::Append(_) | StreamRequest::Create { .. }))
     }
 
     fn is_catch_up_read(&self) -> bool {
@@ -165,7 +170,7 @@ impl From<Problem> for ParsedRequest {
             head_charge_bytes: 0,
             subject_id: None,
             grant: None,
-            write_count: 0,
+            write_charge: None,
             refusal_delay: None,
             is_refusal_reported: false,
             queue_time: Duration::ZERO,
@@ -209,7 +214,7 @@ impl RequestDispatcher {
             },
             subject_id: None,
             grant: None,
-            write_count: 0,
+            write_charge: None,
             refusal_delay: None,
             is_refusal_reported: false,
             queue_time: Duration::ZERO,
@@ -280,10 +285,13 @@ impl RequestDispatcher {
         write_count: usize,
         declared_length: Option<u64>,
     ) -> Result<RequestPermit, Problem> {
-        request.write_count = write_count;
-        if let Ok(Route::Stream(stream_request)) = &request.route {
-            request.refusal_delay =
-                self.service.shed_request(stream_request, classify_client(write_count, 1));
+        if let Some(route) = request.route.as_ref().ok().filter(|route| route.adds_data()) {
+            let writer =
+                request.write_charge.insert(client.begin_write(request.subject_id, write_count)).get_writer();
+            self.service.metrics.busy_writes.add(usize::from(writer.class == ClientClass::Busy));
+            if let Route::Stream(stream_request) = route {
+                request.refusal_delay = self.service.shed_request(stream_request, writer);
+            }
         }
         let ParsedRequest { subject_id, head_charge_bytes, .. } = *request;
         let is_bulk = client.count_uploads() >= MAX_ORDINARY_UPLOAD_COUNT
@@ -320,7 +328,7 @@ impl RequestDispatcher {
         body: Result<(Bytes, RequestPermit), Problem>,
         client: &Rc<Client>,
     ) -> LocalBoxFuture<'static, Response> {
-        let (dispatcher, options, write_count) = (self.clone(), request.options, request.write_count);
+        let (dispatcher, options, mut charge) = (self.clone(), request.options, request.write_charge.take());
         if client.worker.load_sampler.is_active() {
             request
                 .record_load(&client.worker.load_sampler, body.as_ref().map_or(0, |(bytes, _)| bytes.len()));
@@ -331,6 +339,7 @@ impl RequestDispatcher {
                 route.as_ref().and_then(find_renewed_stream).map(|(name, is_write)| (name.clone(), is_write));
             return Box::pin(async move {
                 dispatcher.service.wait_before_refusal(delay).await;
+                drop(charge);
                 let problem = dispatcher.service.refuse_shed_write().set_renewed_stream(stream);
                 let mut response = dispatcher.finish_response(Err(problem), None, options);
                 response.head.needs_refusal_delay = false;
@@ -360,8 +369,9 @@ impl RequestDispatcher {
                 match CompleteAppend::new(head, body) {
                     Ok(append) => {
                         return Box::pin(async move {
-                            let (service, class) = (&dispatcher.service, classify_client(write_count, 1));
-                            let mut write = service.submit_append(append, class, Duration::MAX);
+                            let service = &dispatcher.service;
+                            let mut write =
+                                service.submit_append(append, get_writer(charge.as_ref()), Duration::MAX);
                             let result = service.run_with_permit(&mut write, &mut permit).await;
                             let result =
                                 result.map_err(|problem| dispatcher.service.delay_write_retry(problem));
@@ -377,8 +387,8 @@ impl RequestDispatcher {
                 return Box::pin(async move {
                     let execution = pin!(async {
                         let items = prepare_batch(grant, &body, trace, &client)?;
-                        let class = classify_client(write_count, items.len());
-                        dispatcher.execute_batch(class, items, deadline, permit).await
+                        charge.iter_mut().for_each(|charge| charge.set_item_count(items.len()));
+                        dispatcher.execute_batch(get_writer(charge.as_ref()), items, deadline, permit).await
                     });
                     dispatcher.finish_response(deadline.limit_request(false, execution).await, None, options)
                 });
@@ -394,6 +404,8 @@ impl RequestDispatcher {
                 let is_catch_up_read = route.is_catch_up_read();
                 let read_token =
                     request.grant.filter(|_| is_single_read(&route)).map(|grant| grant.validity.clone());
+                // A waiting long-poll has no charge, and keeps no space for one.
+                let charge = charge.map(Box::new);
                 return Box::pin(async move {
                     let report_delay = || {
                         if let Some((name, is_write)) = &renewed_stream {
@@ -401,7 +413,7 @@ impl RequestDispatcher {
                         }
                     };
                     let mut execution =
-                        pin!(dispatcher.execute_route(route, body, write_count, deadline, &client));
+                        pin!(dispatcher.execute_route(route, body, charge, deadline, &client));
                     // The timers are boxed, because a waiting long-poll needs neither. Its permit never moves.
                     let result = if needs_periodic_reports {
                         let execution = dispatcher.service.run_with_permit(&mut execution, &mut permit);
@@ -431,14 +443,14 @@ impl RequestDispatcher {
         self: &Rc<Self>,
         route: Route,
         body: Bytes,
-        write_count: usize,
+        charge: Option<Box<WriteCharge>>,
         deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
         match route {
             Route::Stream(request) => {
                 self.service
-                    .execute_request(request, body, classify_client(write_count, 1), deadline, client)
+                    .execute_request(request, body, get_writer(charge.as_deref()), deadline, client)
                     .await
             }
             Route::Batch(_) => unreachable!("a batch has a future of its own"),
@@ -522,6 +534,10 @@ impl RequestDispatcher {
         };
         Ok(Response { head, body: ResponseBody::Complete(response.body) })
     }
+}
+
+fn get_writer(charge: Option<&WriteCharge>) -> Writer {
+    charge.map(WriteCharge::get_writer).unwrap_or_default()
 }
 
 /// Parses and authorizes the items of a batch.

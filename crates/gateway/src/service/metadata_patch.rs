@@ -38,7 +38,7 @@ impl StreamService {
                 head.name.clone(),
                 operation,
                 Some(IncarnationCondition::Equals(stream_id)),
-                ClientClass::Busy,
+                ClientClass::Busy.into(),
                 deadline.get_remaining_time(),
             );
             match MetadataVersion::from_outcome(write.await.0?) {

@@ -45,7 +45,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
-use tailwater_router::{ClientClass, RouterHandle};
+use tailwater_router::{RouterHandle, Writer};
 use tailwater_types::IncarnationCondition;
 pub use tailwater_types::limits::SMALL_BODY_BYTES;
 
@@ -102,6 +102,7 @@ impl StreamService {
                 scheduler: Scheduler::new(),
                 read_gate: ReadGate::new(),
                 load_sampler: Default::default(),
+                writers: Default::default(),
                 page_cache,
                 backlog,
             }),
@@ -136,7 +137,7 @@ impl StreamService {
         &self,
         request: StreamRequest,
         body: Bytes,
-        class: ClientClass,
+        writer: Writer,
         deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
@@ -152,7 +153,7 @@ impl StreamService {
                         create.clone(),
                         conditions,
                         body.clone(),
-                        class,
+                        writer,
                         deadline,
                     )
                 });

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tailwater_router::ClientClass;
+use tailwater_router::{ClientClass, Writer};
 use tailwater_types::StreamName;
 use tokio::time::Instant;
 
@@ -13,8 +13,6 @@ use crate::protocol::batch::BatchItem;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::{AppendHead, StreamRequest};
 
-/// A connection with at most this many writes or batch items in progress is low-rate.
-const LOW_RATE_CLIENT_WRITE_COUNT: usize = 64;
 /// The delay of every refusal for overload, which limits the rate of clients that ignore `Retry-After`.
 pub(super) const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(200);
 /// The refusal of a shed write waits for its stream's next turn, but at most this long.
@@ -24,12 +22,6 @@ const SHORT_REFUSAL_DELAY: Duration = Duration::from_millis(10);
 /// While the process is nearly out of memory, the router's writes in this range refuse none to all of the streams
 /// of busy clients. Refusing at random would leave gaps, behind which the admitted appends would hold that memory.
 const RESTRICTED_WRITE_BYTES: Range<u64> = 2 << 20..3 << 20;
-
-/// Classifies a request with `item_count` writes. Its connection's `write_count` others are taken to be as large.
-pub(super) fn classify_client(write_count: usize, item_count: usize) -> ClientClass {
-    let is_low_rate = write_count.max(1) * item_count <= LOW_RATE_CLIENT_WRITE_COUNT;
-    if is_low_rate { ClientClass::LowRate } else { ClientClass::Busy }
-}
 
 impl StreamService {
     pub(super) fn refuse_shed_write(&self) -> Problem {
@@ -59,24 +51,24 @@ impl StreamService {
 
     /// Returns the delay of its refusal if `request` is shed. Reads and deletions never are: they add no data,
     /// and their budgets bound them.
-    pub(super) fn shed_request(&self, request: &StreamRequest, class: ClientClass) -> Option<Duration> {
+    pub(super) fn shed_request(&self, request: &StreamRequest, writer: Writer) -> Option<Duration> {
         let (StreamRequest::Append(AppendHead { name, .. }) | StreamRequest::Create { name, .. }) = request
         else {
             return None;
         };
-        self.shed_write(name, class)
+        self.shed_write(name, writer)
     }
 
     /// Like [`Self::shed_request`].
-    pub(super) fn shed_item(&self, item: &BatchItem, class: ClientClass) -> Option<Duration> {
-        self.shed_write(&item.as_ref().ok()?.0.name, class)
+    pub(super) fn shed_item(&self, item: &BatchItem, writer: Writer) -> Option<Duration> {
+        self.shed_write(&item.as_ref().ok()?.0.name, writer)
     }
 
-    fn shed_write(&self, name: &StreamName, class: ClientClass) -> Option<Duration> {
-        let lacks_memory = class == ClientClass::Busy
+    fn shed_write(&self, name: &StreamName, writer: Writer) -> Option<Duration> {
+        let lacks_memory = writer.class == ClientClass::Busy
             && self.metrics.budgets.is_restricted()
             && self.router.exceeds_write_share(name, RESTRICTED_WRITE_BYTES);
-        let delay = self.router.check_shedding(name, class).or(lacks_memory.then_some(Duration::ZERO))?;
+        let delay = self.router.check_shedding(name, writer).or(lacks_memory.then_some(Duration::ZERO))?;
         self.metrics.shed_writes.add(1);
         self.router.record_refusal(name);
         // While refusals are few, holding them for seconds would leave the leaders without work.
@@ -125,20 +117,12 @@ mod tests {
             names.iter().map(|name| router.submit_write(name.clone(), Operation::Delete)).collect();
         let service = StreamService::new(router.clone(), Default::default());
         let get_max_delay =
-            || names.iter().filter_map(|name| service.shed_write(name, ClientClass::Busy)).max();
+            || names.iter().filter_map(|name| service.shed_write(name, ClientClass::Busy.into())).max();
         assert_eq!(get_max_delay(), Some(MIN_REFUSAL_DELAY));
         for _ in 0..50 {
             tokio::time::sleep(Duration::from_millis(100)).await;
             (0..1000).for_each(|_| drop(service.refuse_shed_write()));
         }
         assert_eq!(get_max_delay(), Some(MAX_REFUSAL_DELAY));
-    }
-
-    #[test]
-    fn count_batch_items_like_single_writes() {
-        for (write_count, item_count) in [(0, 1), (64, 1), (0, 64), (8, 8)] {
-            assert_eq!(classify_client(write_count, item_count), ClientClass::LowRate);
-            assert_eq!(classify_client(write_count.max(64 / item_count) + 1, item_count), ClientClass::Busy);
-        }
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
 use tailwater_router::{
     AppendResult, BarrierResult, ClientClass, CreateResult, DeleteResult, FromOutcome, ProcedureError,
-    RouteError,
+    RouteError, Writer,
 };
 use tailwater_types::{
     BarrierIndex, Create, CreationToken, IncarnationCondition, MediaType, Mutation, Operation, Outcome,
@@ -74,7 +74,7 @@ impl StreamService {
     pub(super) fn submit_append(
         &self,
         CompleteAppend { name, operation, condition, trace }: CompleteAppend,
-        class: ClientClass,
+        writer: Writer,
         timeout: Duration,
     ) -> impl Future<Output = Result<ResponseHead, Problem>> + Unpin {
         let byte_count = operation.get_byte_count();
@@ -88,7 +88,7 @@ impl StreamService {
         let is_producer_keep_alive =
             matches!(operation, Operation::ProducerKeepAlive(_) | Operation::ClaimEpoch(..));
         let start_time = std::time::Instant::now();
-        self.router.submit_write_with_timeout(name.clone(), operation, condition, class, timeout).map(
+        self.router.submit_write_with_timeout(name.clone(), operation, condition, writer, timeout).map(
             move |(outcome, timing)| {
                 let server_timing = self.record_timing(&name, start_time.elapsed(), timing, trace.as_deref());
                 let outcome =
@@ -202,7 +202,7 @@ impl StreamService {
         mut create: Create,
         WriteConditions { incarnation, precondition }: WriteConditions,
         body: Bytes,
-        class: ClientClass,
+        writer: Writer,
         deadline: Deadline,
     ) -> Result<Outcome, Problem> {
         let admission = deadline.limit_admission(self.admit_bytes(body.len())).await?;
@@ -214,7 +214,7 @@ impl StreamService {
                 name.clone(),
                 operation.clone(),
                 incarnation,
-                class,
+                writer,
                 deadline.get_remaining_time(),
             );
             Ok(write.await.0?)

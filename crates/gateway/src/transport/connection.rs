@@ -141,6 +141,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         }
     }
 
+    pub fn get_client(&self) -> &Client {
+        self.exchanges.get_client()
+    }
+
     /// Makes the connection refuse all requests but health checks and metrics, and end after the first.
     pub fn refuse_requests(&mut self) {
         self.exchanges.refuse_requests();

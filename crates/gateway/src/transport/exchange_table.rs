@@ -12,6 +12,7 @@ use tailwater_types::cpu_cache::prefetch_value;
 
 use super::admission::Admission;
 use super::exchange::{Exchange, Progress, RequestContext, Responder};
+use crate::client::Client;
 use crate::protocol::multi_tail::is_multi_tail_path;
 use crate::wake_queue::{RequestWaker, WakeQueue};
 
@@ -87,6 +88,10 @@ impl ExchangeTable {
             read_run_length: 0,
             is_tls,
         }
+    }
+
+    pub fn get_client(&self) -> &Client {
+        &self.shared.client
     }
 
     pub fn carries_only_reads(&self) -> bool {

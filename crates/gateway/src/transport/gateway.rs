@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
+use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -16,12 +17,14 @@ use tokio::task::unconstrained;
 use super::admission::refuse_connection;
 use super::connection::{Connection, Disconnect, SharedBuffers, TurnOptions};
 use super::handshake_queue::HandshakeQueue;
+use super::pool_turns::{PoolTicket, PoolTurns};
 use super::{TICKS_PER_TIMEOUT, WriteDelay};
 use crate::load_sampler::run_sampler;
 use crate::scheduler::WorkClass;
 use crate::service::StreamService;
 use crate::service::dispatch::RequestDispatcher;
 use crate::service::fan_out::run_fan_out;
+use crate::writers::compute_address_id;
 use crate::{AdminHandler, GatewayConfig, GatewayMetrics};
 
 /// Connections that a periodic check wakes in one cycle of the worker.
@@ -44,6 +47,7 @@ struct GatewayState {
     /// The task of every open connection, to wake for periodic checks and when draining begins.
     connections: RefCell<Slab<Waker>>,
     handshakes: Rc<HandshakeQueue>,
+    pool_turns: PoolTurns,
     is_draining: Cell<bool>,
     tick_count: Cell<u32>,
 }
@@ -60,10 +64,13 @@ impl Gateway {
             buffers,
             connections: RefCell::default(),
             handshakes: Rc::default(),
+            pool_turns: PoolTurns::default(),
             is_draining: Cell::new(false),
             tick_count: Cell::new(0),
         }));
         tokio::task::spawn_local(gateway.clone().run_ticks());
+        let state = gateway.0.clone();
+        tokio::task::spawn_local(async move { state.pool_turns.grant_turns().await });
         let (sender, requests) = tokio::sync::mpsc::channel(MAX_SAMPLE_REQUEST_COUNT);
         gateway.get_service().metrics.sample_requests.get_or_init(|| sender);
         tokio::task::spawn_local(run_sampler(gateway.0.dispatcher.clone(), requests));
@@ -103,7 +110,8 @@ impl Gateway {
         if let Err(error) = socket.set_nodelay(true) {
             tracing::debug!(%error, "cannot set TCP_NODELAY on a client connection");
         }
-        self.serve_socket(socket, false)
+        let address = socket.peer_addr().ok().map(|address| address.ip());
+        self.serve_socket(socket, address, false)
     }
 
     /// Runs the TLS handshake `work` in the share of the worker's time that handshakes get.
@@ -120,8 +128,9 @@ impl Gateway {
     pub fn serve_tls_connection(
         self,
         socket: impl AsyncRead + AsyncWrite + Unpin,
+        address: Option<IpAddr>,
     ) -> impl Future<Output = ()> {
-        self.serve_socket(socket, true)
+        self.serve_socket(socket, address, true)
     }
 
     /// An idle HTTP/1.1 tail holds this future, so the connection is stored in it once, and closing is
@@ -129,9 +138,11 @@ impl Gateway {
     fn serve_socket(
         self,
         socket: impl AsyncRead + AsyncWrite + Unpin,
+        address: Option<IpAddr>,
         is_tls: bool,
     ) -> impl Future<Output = ()> {
         let mut connection = Connection::new(socket, self.0.dispatcher.clone(), is_tls);
+        connection.get_client().address_id.set(address.map(compute_address_id).unwrap_or_default());
         async move {
             let StreamService { config, metrics, .. } = self.get_service();
             if self.0.connections.borrow().len() >= config.max_connection_count {
@@ -140,9 +151,13 @@ impl Gateway {
             }
             let _registration =
                 Registration::new(&self, poll_fn(|context| Poll::Ready(context.waker().clone())).await);
-            let mut seen_tick_count = self.0.tick_count.get();
+            let (mut seen_tick_count, mut ticket) = (self.0.tick_count.get(), PoolTicket::default());
             let (gateway, served_connection) = (&self, &mut connection);
             let run_turn = move |context: &mut Context<'_>| {
+                let busy_pool_id = served_connection.get_client().find_busy_pool();
+                if !gateway.0.pool_turns.try_begin_turn(busy_pool_id, &mut ticket, context.waker()) {
+                    return Poll::Pending;
+                }
                 let options = TurnOptions {
                     idle_tick_limit: gateway.take_tick(&mut seen_tick_count),
                     is_draining: gateway.0.is_draining.get(),

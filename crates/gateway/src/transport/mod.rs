@@ -10,6 +10,7 @@ mod exchange;
 mod exchange_table;
 mod gateway;
 mod handshake_queue;
+mod pool_turns;
 mod refusal;
 mod response_head;
 mod unverified;

@@ -11,18 +11,18 @@ use crate::backpressure::{generate_text, open_body, read_text, start_http2};
 use crate::client::{JSON, TEXT, connect_in_memory, read_until_closed};
 use crate::server::{run_test_with_config, wait_until};
 
-fn generate_keys() -> KeySet {
+pub fn generate_keys() -> KeySet {
     KeySet::parse(rotate_keys(None, 0).unwrap().as_bytes()).unwrap()
 }
 
 /// Returns a token for all streams.
-fn sign_token(keys: &KeySet, expiry_seconds: u64) -> String {
+pub fn sign_token(keys: &KeySet, expiry_seconds: u64) -> String {
     let scope =
         Scope { selector: Selector::Prefix(String::new()), actions: vec![Action::Read, Action::Write] };
     keys.sign_token(vec![scope], expiry_seconds).unwrap()
 }
 
-fn build_config(keys: KeySet) -> (GatewayConfig, Arc<SharedKeys>) {
+pub fn build_config(keys: KeySet) -> (GatewayConfig, Arc<SharedKeys>) {
     let mut config = GatewayConfig { sse_rotation_interval: None, ..GatewayConfig::default() };
     let shared_keys = config.access.keys.insert(SharedKeys::new(keys)).clone();
     (config, shared_keys)

@@ -29,7 +29,7 @@ pub struct Client {
 /// Opens a connection without a socket. A paused clock would advance while the kernel delays a packet.
 pub fn connect_in_memory(gateway: &Gateway) -> DuplexStream {
     let (client_end, server_end) = tokio::io::duplex(256 << 10);
-    tokio::task::spawn_local(gateway.clone().serve_tls_connection(server_end));
+    tokio::task::spawn_local(gateway.clone().serve_tls_connection(server_end, None));
     client_end
 }
 

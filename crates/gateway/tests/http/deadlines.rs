@@ -69,7 +69,7 @@ fn refuse_queued_large_writes_in_time_without_a_leader() {
 /// Sends the head of a largest append, and the first `byte_count` bytes of its body.
 async fn begin_largest_append(server: &TestServer, byte_count: usize) -> DuplexStream {
     let (mut socket, server_socket) = tokio::io::duplex(2 * MAX_APPEND_BYTES);
-    tokio::task::spawn_local(server.gateway.clone().serve_tls_connection(server_socket));
+    tokio::task::spawn_local(server.gateway.clone().serve_tls_connection(server_socket, None));
     let request = format!(
         "POST /v1/stream/s HTTP/1.1\r\nhost: test\r\ncontent-type: text/plain\r\n\
          content-length: {MAX_APPEND_BYTES}\r\n\r\n{}",

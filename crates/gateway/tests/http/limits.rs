@@ -318,7 +318,7 @@ fn close_connection_with_unsent_output_after_oversized_field_block() {
             input_writer.write_all(&input).await.unwrap();
             let (output_writer, mut output_reader) = tokio::io::duplex(1);
             let socket = tokio::io::join(input_reader, output_writer);
-            let task = tokio::task::spawn_local(server.gateway.clone().serve_tls_connection(socket));
+            let task = tokio::task::spawn_local(server.gateway.clone().serve_tls_connection(socket, None));
             let mut output = Vec::new();
             output_reader.read_to_end(&mut output).await.unwrap();
             drop(input_writer);

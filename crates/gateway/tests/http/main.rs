@@ -22,4 +22,5 @@ mod resume_tickets;
 mod server;
 mod token_queue;
 mod write_delay;
+mod writer_fairness;
 mod writes;

@@ -65,7 +65,7 @@ fn encode_requests(count: usize, target: &str, headers: Headers<'_>, body: &str)
 async fn send_input(server: &TestServer, input: &[u8]) -> DuplexStream {
     let (mut client_end, server_end) = tokio::io::duplex(16 << 10);
     let socket = tokio::io::join(server_end, tokio::io::sink());
-    tokio::task::spawn_local(server.gateway.clone().serve_tls_connection(socket));
+    tokio::task::spawn_local(server.gateway.clone().serve_tls_connection(socket, None));
     client_end.write_all(input).await.unwrap();
     client_end
 }
@@ -188,7 +188,7 @@ fn begin_few_requests_of_each_connection_in_one_turn() {
         let (mut client_end, server_end) = tokio::io::duplex(input.len());
         client_end.write_all(&input).await.unwrap();
         let socket = tokio::io::join(server_end, tokio::io::sink());
-        let mut connection = std::pin::pin!(server.gateway.clone().serve_tls_connection(socket));
+        let mut connection = std::pin::pin!(server.gateway.clone().serve_tls_connection(socket, None));
         while metrics.requests.get_value() < 2000 {
             let previous_count = metrics.requests.get_value();
             assert!(futures::poll!(&mut connection).is_pending());

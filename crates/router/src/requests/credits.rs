@@ -3,7 +3,7 @@
 //! In the peer connections they would delay Raft. See `journal/flow-control.md`.
 
 use rustc_hash::FxHashMap;
-use tailwater_types::{LeaderFeedback, NodeId};
+use tailwater_types::{ClientId, LeaderFeedback, NodeId};
 
 use super::fair_queue::FairQueue;
 use super::route::WaitingRequest;
@@ -28,11 +28,27 @@ pub(super) const MAX_CREDIT_WAIT: Millis = 2_000;
 /// Writes wait in one queue for each class. The queues take turns, so busy clients do not delay low-rate ones.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum ClientClass {
-    /// A connection with few requests in progress.
+    /// A client with few writes in progress.
     LowRate,
     /// Any other writer.
     #[default]
     Busy,
+}
+
+/// Whose share of the credit a write uses.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Writer {
+    /// Selects the queue.
+    pub class: ClientClass,
+    /// The clients of a queue take turns, and so do the streams of each client.
+    pub client_id: ClientId,
+}
+
+/// A write for no particular client.
+impl From<ClientClass> for Writer {
+    fn from(class: ClientClass) -> Self {
+        Self { class, client_id: ClientId::default() }
+    }
 }
 
 struct QueuedWrite {
@@ -99,8 +115,8 @@ impl Account {
 
     fn spend_credit(&mut self, entry: &mut Entry, unit_count: u16) {
         entry.credit_unit_count = unit_count;
-        *self.balance.get_counter(entry.client_class, unit_count) += usize::from(unit_count);
-        self.monitors[entry.client_class as usize].record_sent_write();
+        *self.balance.get_counter(entry.writer.class, unit_count) += usize::from(unit_count);
+        self.monitors[entry.writer.class as usize].record_sent_write();
     }
 
     fn pop_sendable_write(&mut self) -> Option<QueuedWrite> {
@@ -141,7 +157,7 @@ impl Credits {
             return;
         }
         let account = self.accounts.entry(node).or_default();
-        *account.balance.get_counter(entry.client_class, unit_count) -= usize::from(unit_count);
+        *account.balance.get_counter(entry.writer.class, unit_count) -= usize::from(unit_count);
         if unit_count >= MIN_BULK_UNIT_COUNT {
             account.queues.iter_mut().for_each(FairQueue::unblock_flows);
         }
@@ -176,10 +192,10 @@ impl Credits {
         self.is_shedding
     }
 
-    /// Returns the monitor and the length of a queue.
-    pub fn find_queue(&self, node: NodeId, class: ClientClass) -> Option<(&QueueMonitor, usize)> {
-        let account = self.accounts.get(&node)?;
-        Some((&account.monitors[class as usize], account.queues[class as usize].get_length()))
+    /// Returns the monitor and the length of a queue, as far as that delays `writer`.
+    pub fn find_queue(&self, node: NodeId, writer: Writer) -> Option<(&QueueMonitor, usize)> {
+        let (account, index) = (self.accounts.get(&node)?, writer.class as usize);
+        Some((&account.monitors[index], account.queues[index].estimate_position(writer.client_id)))
     }
 
     /// Also forgets the nodes that are not in use.
@@ -212,14 +228,18 @@ impl Requests {
         let unit_count = u16::try_from(1 + entry.reserved_bytes / UNIT_BYTES).unwrap_or(u16::MAX);
         if account.has_queued_writes()
             || !account.blocked_streams.is_empty()
-            || !account.balance.has_credit(entry.client_class)
+            || !account.balance.has_credit(entry.writer.class)
             || account.balance.blocks_bulk_write(unit_count)
         {
             let request = WaitingRequest { slot, sequence: entry.sequence };
             let stream = hash_name(&super::get_stream_name(&entry.request));
             let write = QueuedWrite { request, unit_count, stream, arrival_time: account.clock };
-            self.credits.has_sendable_writes |= account.balance.has_credit(entry.client_class);
-            return account.queues[entry.client_class as usize].push_item(stream, write);
+            self.credits.has_sendable_writes |= account.balance.has_credit(entry.writer.class);
+            return account.queues[entry.writer.class as usize].push_client_item(
+                entry.writer.client_id,
+                stream,
+                write,
+            );
         }
         account.spend_credit(entry, unit_count);
         self.send_attempt(slot, node);
@@ -249,7 +269,7 @@ impl Requests {
         let entry = &mut self.entries[request.slot];
         let route = &self.routes[entry.group.0 as usize];
         let account = self.credits.accounts.get_mut(&node)?;
-        account.monitors[entry.client_class as usize]
+        account.monitors[entry.writer.class as usize]
             .record_wait(wait, is_hot_group(route, self.write_count));
         if route.leader != Some(node) {
             self.dispatch_request(request.slot);

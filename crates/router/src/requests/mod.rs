@@ -30,10 +30,11 @@ use tailwater_types::{
 };
 
 use self::cold_waits::ColdMemory;
-pub use self::credits::ClientClass;
 use self::credits::Credits;
+pub use self::credits::{ClientClass, Writer};
 use self::delays::DelayedStreams;
 pub use self::delays::MIN_REPORTED_WAIT;
+pub use self::fair_queue::FairQueue;
 use self::followers::{FOLLOWER_ATTEMPT_TIMEOUT, Followers};
 use self::peers::Peers;
 use self::read_admission::ReadAdmission;
@@ -143,7 +144,7 @@ struct Entry {
     last_attempt: (NodeId, Millis),
     /// From the proposal of a write to its application.
     commit_microseconds: u32,
-    client_class: ClientClass,
+    writer: Writer,
 }
 
 /// The result of a read of the tails layer, with the attempt that produced it.
@@ -313,7 +314,7 @@ impl Requests {
         name: StreamName,
         operation: Operation,
         condition: Option<IncarnationCondition>,
-        class: ClientClass,
+        writer: Writer,
         timeout: Duration,
     ) -> Result<usize, RouteError> {
         let group = operation.get_addressed_group().map_or_else(|| self.get_group(&name), Ok)?;
@@ -325,11 +326,14 @@ impl Requests {
         let condition = condition
             .or(has_implicit_condition.then_some(IncarnationCondition::NotRemovedAfter(known_index)));
         let request = Request::Write(StreamCommand { name, session: None, condition, operation });
-        let work_class =
-            if class == ClientClass::LowRate { RequestClass::LowRateWrite } else { RequestClass::Standard };
+        let work_class = if writer.class == ClientClass::LowRate {
+            RequestClass::LowRateWrite
+        } else {
+            RequestClass::Standard
+        };
         let context = RequestContext::new(ClientId::default(), work_class).limit_remaining_time(timeout);
         let slot = self.insert_entry(group, request, context, Owner::Client(None), byte_count);
-        self.entries[slot].client_class = class;
+        self.entries[slot].writer = writer;
         let transfer_time = (byte_count.saturating_sub(1 << 20) / MIN_BYTES_PER_MILLISECOND) as Millis;
         self.entries[slot].attempt_timeout = MAX_ATTEMPT_TIMEOUT.min(FIRST_ATTEMPT_TIMEOUT + transfer_time);
         self.entries[slot].has_implicit_condition = has_implicit_condition;
@@ -409,7 +413,7 @@ impl Requests {
             credit_unit_count: 0,
             last_attempt: (self.config.node_id, self.now),
             commit_microseconds: 0,
-            client_class: ClientClass::Busy,
+            writer: Writer::default(),
         });
         assert!(slot < 1 << SLOT_BITS, "slot {slot} does not fit in a request ID");
         self.charge_memory(slot);

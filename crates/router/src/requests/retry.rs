@@ -12,8 +12,8 @@ use tailwater_types::{
 use super::credits::CREDIT_TIMEOUT;
 use super::followers::find_fallback_cause;
 use super::{
-    Attempt, ClientClass, Entry, FIRST_ATTEMPT_TIMEOUT, MAX_ATTEMPT_TIMEOUT, Owner, RequestTiming, Requests,
-    SLOT_BITS, State, build_request_id,
+    Attempt, Entry, FIRST_ATTEMPT_TIMEOUT, MAX_ATTEMPT_TIMEOUT, Owner, RequestTiming, Requests, SLOT_BITS,
+    State, Writer, build_request_id,
 };
 use crate::config::Millis;
 use crate::futures::ReplyFuture;
@@ -44,11 +44,12 @@ impl RouterHandle {
         name: StreamName,
         operation: Operation,
         condition: Option<IncarnationCondition>,
-        class: ClientClass,
+        writer: Writer,
         timeout: Duration,
     ) -> impl Future<Output = (Result<Outcome, RouteError>, RequestTiming)> + Unpin + use<> {
-        let slot = self
-            .update_router(|router| router.requests.submit_write(name, operation, condition, class, timeout));
+        let slot = self.update_router(|router| {
+            router.requests.submit_write(name, operation, condition, writer, timeout)
+        });
         ReplyFuture::new(self.clone(), slot)
     }
 }
@@ -121,7 +122,7 @@ impl Requests {
             Reply::Applied { outcome, index, feedback } if is_write => {
                 self.credits.release_units(sender, &mut self.entries[slot], Some(feedback.credit));
                 if matches!(outcome, Outcome::Duplicate(_)) {
-                    self.credits.record_duplicate(sender, self.entries[slot].client_class);
+                    self.credits.record_duplicate(sender, self.entries[slot].writer.class);
                 }
                 self.routes[group.0 as usize].known_index = index;
                 self.end_attempt(slot);

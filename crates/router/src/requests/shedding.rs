@@ -2,7 +2,8 @@
 //!
 //! Each stream has a rank that depends only on its name and the time, and a longer queue refuses more ranks. All
 //! routers therefore refuse the same streams, and the streams take turns. Refusing writes at random would break
-//! every producer's pipeline instead. See `journal/overload-fairness.md`.
+//! every producer's pipeline instead. A client is refused only for the wait that its own writes would have. See
+//! `journal/overload-fairness.md`.
 
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -13,7 +14,7 @@ use tailwater_types::StreamName;
 
 use super::credits::MAX_CREDIT_WAIT;
 use super::route::Route;
-use super::{ClientClass, Requests};
+use super::{ClientClass, Requests, Writer};
 use crate::RouterHandle;
 use crate::config::Millis;
 
@@ -154,6 +155,12 @@ pub(super) fn hash_name(name: &StreamName) -> u64 {
 }
 
 impl RouterHandle {
+    /// Returns `None` if a client's write to `name` is admitted. If it is to be refused because of overload,
+    /// returns the time until the stream's next turn.
+    pub fn check_shedding(&self, name: &StreamName, writer: impl Into<Writer>) -> Option<Duration> {
+        self.inspect_router(|router| router.requests.check_shedding(name, writer.into()))
+    }
+
     /// Returns whether the clients of some overloaded queue repeat their writes before they get the results.
     pub fn has_client_timeouts(&self) -> bool {
         self.inspect_router(|router| router.requests.credits.has_client_timeouts())
@@ -181,7 +188,7 @@ impl Requests {
     ///
     /// The last quarter of the memory for waiting requests is not for a hot group, and the last eighth is only
     /// for low-rate clients. That also covers groups without a leader, whose writes are in no queue.
-    pub fn check_shedding(&self, name: &StreamName, class: ClientClass) -> Option<Duration> {
+    fn check_shedding(&self, name: &StreamName, writer: Writer) -> Option<Duration> {
         let eighth_bytes = self.config.get_request_budget_bytes() as u64 / 8;
         // Reads alone must not get writes shed, so they count for at most five eighths.
         let excess_read_bytes = (self.reads.reserved_bytes as u64).saturating_sub(5 * eighth_bytes);
@@ -194,9 +201,9 @@ impl Requests {
         let rank = self.compute_rank(name);
         let exceeds_busy_share = self.reserved_bytes as u64 > 7 * eighth_bytes
             || self.exceeds_write_share(rank, 6 * eighth_bytes..7 * eighth_bytes);
-        let queue = route.leader.and_then(|leader| self.credits.find_queue(leader, class));
+        let queue = route.leader.and_then(|leader| self.credits.find_queue(leader, writer));
         let is_shed = (is_memory_low && is_hot_group)
-            || (class == ClientClass::Busy && exceeds_busy_share)
+            || (writer.class == ClientClass::Busy && exceeds_busy_share)
             || queue.is_some_and(|(monitor, length)| monitor.sheds_write(length, rank, is_hot_group));
         is_shed.then(|| Duration::from_millis(rank))
     }

@@ -96,7 +96,7 @@ fn refuse_cold_writes_beyond_their_share_once_the_leader_confirms_it() {
     harness.send_reply(&last_attempt, Reply::Refused(Unavailability::ColdReadsOverloaded));
     assert_eq!(last_write.poll_output(), Some(Err(COLD_REFUSAL)));
 
-    assert_eq!(harness.router.check_shedding(&build_name("hot"), Default::default()), None);
+    assert_eq!(harness.router.check_shedding(&build_name("hot"), tailwater_router::Writer::default()), None);
     let hot_read = harness.router.submit_read(build_read("hot"));
     harness.take_request();
     let write_count = writes.len();

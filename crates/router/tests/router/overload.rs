@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 use std::time::Duration;
 
-use tailwater_router::{ClientClass, RouteError, UnavailableCause};
+use tailwater_router::{ClientClass, RouteError, UnavailableCause, Writer};
 use tailwater_types::*;
 use tailwater_types::{LogIndex, StreamOffset};
 
@@ -304,6 +304,29 @@ fn neither_shed_nor_delay_low_rate_client() {
         harness.router.submit_client_write(build_name("quiet"), Operation::Delete, ClientClass::LowRate);
     let is_low_rate_write = |sent: &SentRequest| matches!(&sent.request, Request::Write(command) if command.name.as_str() == "quiet");
     assert!(harness.take_requests()[..2].iter().any(is_low_rate_write));
+}
+
+#[test]
+fn give_a_busy_client_its_share_beside_one_with_many_more_streams() {
+    let mut overload = Overload::new();
+    (0..200).for_each(|_| drop(overload.run_tick(list_names(200))));
+    let (router, writer) =
+        (overload.harness.router.clone(), Writer { class: ClientClass::Busy, client_id: ClientId(1) });
+    let mut writes = Vec::new();
+    for tick in 0..200 {
+        // These are 40% of the capacity, on 2% of the streams.
+        for name in (0..40).map(|index| build_name(&format!("other{}", index % 4))) {
+            assert_eq!(router.check_shedding(&name, writer), None, "tick {tick}");
+            let write =
+                router.submit_write_with_timeout(name, Operation::Delete, None, writer, Duration::MAX);
+            writes.push((tick, Task::new(write)));
+        }
+        assert!(overload.run_tick(list_names(200)).contains(&false));
+        writes.retain_mut(|(_, write)| {
+            write.poll_output().inspect(|(result, _)| assert!(result.is_ok())).is_none()
+        });
+        assert!(writes.iter().all(|(start_tick, _)| tick - start_tick < 8), "tick {tick}");
+    }
 }
 
 #[test]
