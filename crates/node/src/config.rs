@@ -13,6 +13,8 @@ use tailwater_types::{BlockingExecutor, NodeId, RunId, UnixMillis, VersionRange}
 use crate::{ControlTransport, WorkerLayout};
 
 const MIN_RESERVED_DISK_BYTES: u64 = 128 << 20;
+/// Holds over a million receipts of active producers, and bounds the time to sort them.
+const MAX_RECEIPT_CACHE_BYTES: usize = 16 << 20;
 /// Compressing fragments at this rate takes about a tenth of a core.
 const COMPRESSION_BYTES_PER_WORKER_SECOND: u64 = 12_000_000;
 
@@ -66,6 +68,8 @@ pub struct Tuning {
     pub max_wal_batch_bytes: Option<usize>,
     /// Replaces the size up to which a Raft append holds more than one entry.
     pub max_raft_append_bytes: Option<usize>,
+    /// Replaces [`Budgets::receipt_cache_bytes`] in the division of the memory budget.
+    pub receipt_cache_bytes: Option<usize>,
     /// Replaces the number of members up to which all send to each other directly.
     pub max_mesh_node_count: Option<usize>,
     /// The cluster versions at which the node runs. Tests change it to stand in for other releases.
@@ -127,6 +131,8 @@ pub struct Budgets {
     pub stored_read_bytes: usize,
     /// Per shard: decoded rows.
     pub row_cache_bytes: usize,
+    /// Per shard: the receipts of the latest checkpoints.
+    pub receipt_cache_bytes: usize,
     /// Per shard: Raft log entries in memory.
     pub log_bytes: usize,
     /// Per shard: applied changes that no checkpoint has saved.
@@ -169,6 +175,7 @@ impl NodeConfig {
         };
         let (shard_count, client_worker_count) = (layout.shard_count, layout.get_client_workers().len());
         let task_router_percent = u64::from(layout.is_split());
+        let receipt_cache_bytes = (get_node_share(1) / shard_count).min(MAX_RECEIPT_CACHE_BYTES);
         Budgets {
             block_cache_bytes: get_node_share(10),
             upload_bytes: get_node_share(6),
@@ -177,7 +184,8 @@ impl NodeConfig {
             object_cache_bytes: get_node_share(2),
             delta_bytes: get_node_share(3),
             stored_read_bytes: get_message_share(4, shard_count),
-            row_cache_bytes: get_node_share(14) / shard_count,
+            row_cache_bytes: get_node_share(14) / shard_count - receipt_cache_bytes,
+            receipt_cache_bytes: self.tuning.receipt_cache_bytes.unwrap_or(receipt_cache_bytes),
             log_bytes: get_message_share(12, shard_count),
             unsaved_bytes: get_message_share(12, shard_count),
             router_bytes: get_message_share(8 - task_router_percent, client_worker_count),

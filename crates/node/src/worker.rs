@@ -180,6 +180,7 @@ impl Worker {
             seed: shard_seed,
             epoch_gate: Some(node.epoch_gate.clone()),
             row_cache_bytes: budgets.row_cache_bytes,
+            receipt_cache_bytes: budgets.receipt_cache_bytes,
             log_cache_bytes: budgets.log_bytes,
             unsaved_budget_bytes: budgets.unsaved_bytes,
             read_budget_bytes: budgets.stored_read_bytes,

@@ -52,6 +52,8 @@ pub struct ShardConfig {
     pub seed: u64,
     /// Memory for clean rows.
     pub row_cache_bytes: usize,
+    /// Memory for the receipts of the latest checkpoints.
+    pub receipt_cache_bytes: usize,
     /// Memory for log entries. Lagging followers are served from it before they need a snapshot.
     pub log_cache_bytes: usize,
     /// Memory for applied bytes and rows that no checkpoint has saved. The shard asks for a

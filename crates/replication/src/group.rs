@@ -82,6 +82,7 @@ impl Context {
             now,
             random: SmallRng::seed_from_u64(config.seed),
             machines: StateMachines::new(MachineConfig { cache_budget_bytes: config.row_cache_bytes })
+                .with_receipt_cache(config.receipt_cache_bytes)
                 .with_group_count(config.group_count)
                 .inject_apply_fault(config.faulty_stream_name),
             health: FailureDetector::default(),

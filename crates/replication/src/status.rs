@@ -18,6 +18,8 @@ pub struct ShardStats {
     pub read_count: u64,
     /// Stored reads that had to be planned again.
     pub replanned_read_count: u64,
+    /// Retried appends that were answered from the receipt cache.
+    pub cached_receipt_count: u64,
     /// Writes refused by a budget.
     pub refused_write_count: u64,
     /// Pre-votes started.

@@ -149,7 +149,11 @@ impl Group {
                 self.wait_for_lookup(name, LookupRequest::Write(write), context);
             }
             WriteResult::NeedsReceipt(query) => {
-                if !context.is_pool_full(Pool::Receipts, false) {
+                if let Some(outcome) = context.machines.answer_from_cached_receipt(self.id, &query) {
+                    context.stats.cached_receipt_count += 1;
+                    let feedback = context.admission.build_feedback(commit_time);
+                    context.send_reply(requester, Reply::Applied { outcome, index, feedback });
+                } else if !context.is_pool_full(Pool::Receipts, false) {
                     let (cancellation, guard) = Cancellation::create_pair();
                     let charge = Charge { pool: Pool::Receipts, size: RECEIPT_LOOKUP_BYTES };
                     let work = Work::Receipt { guard: Some(guard) };

@@ -208,6 +208,11 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
         ("snapshot_received_bytes_total", "Bytes received for snapshots.", stats.snapshots.received_bytes),
         ("change_log_bytes", "Row keys on disk for delta snapshots.", stats.store.change_log_bytes),
         ("refused_writes_total", "Writes refused by a budget.", sum_shards(|s| s.refused_write_count)),
+        (
+            "cached_receipts_total",
+            "Retried appends answered from the receipt cache.",
+            sum_shards(|s| s.cached_receipt_count),
+        ),
         ("replanned_reads_total", "Stored reads planned again.", sum_shards(|s| s.replanned_read_count)),
         (
             "http_tails",

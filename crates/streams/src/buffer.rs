@@ -203,8 +203,8 @@ impl GroupBuffers {
         Arc::clone(self.captured.insert(Arc::new(mem::replace(&mut self.open, next_batch))))
     }
 
-    pub fn release_captured_buffers(&mut self) {
-        self.captured = None;
+    pub fn release_captured_buffers(&mut self) -> Option<Arc<BufferBatch>> {
+        self.captured.take()
     }
 
     /// Starts loading the open buffers that an append will write into the CPU cache.

@@ -7,6 +7,7 @@ mod metadata;
 mod unsaved_rows;
 
 use std::mem;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tailwater_types::{
@@ -19,7 +20,7 @@ use self::archive::Resolution;
 use self::unsaved_rows::UnsavedIndexes;
 use crate::GroupTime;
 use crate::archive::ArchiveLookup;
-use crate::buffer::GroupBuffers;
+use crate::buffer::{BufferBatch, GroupBuffers};
 use crate::cache::{ENTRY_BYTES, Owner, Row, RowCache, RowMiss, Slot};
 use crate::changes::{CapturedChanges, RowWrites};
 use crate::command::{AppendRecord, Applied, Command, LogRecord, WriteResult};
@@ -359,13 +360,14 @@ impl Group {
         Some(CapturedChanges { header: self.header.clone(), writes, batch: self.buffers.capture_buffers() })
     }
 
-    pub fn finish_checkpoint(&mut self, cache: &mut RowCache) {
+    /// Returns the buffers that the checkpoint has saved.
+    pub fn finish_checkpoint(&mut self, cache: &mut RowCache) -> Option<Arc<BufferBatch>> {
         if let Some(capture) = self.capture.take() {
             capture.slots.into_iter().for_each(|slot| cache.unpin_row(slot));
             self.unsaved_indexes.iter_mut().for_each(|indexes| indexes.release_capture());
-            self.buffers.release_captured_buffers();
             cache.evict_rows();
         }
+        self.buffers.release_captured_buffers()
     }
 
     fn seal_segment(&mut self, segment_id: SegmentId) -> bool {

@@ -39,6 +39,7 @@ mod precondition;
 mod prefetch;
 mod query;
 mod read;
+mod receipt_cache;
 mod removal_search;
 mod removals;
 mod restore;

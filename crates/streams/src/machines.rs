@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tailwater_types::{
-    GroupId, LogIndex, LogPosition, Query, ReadRequest, StreamCommand, StreamId, StreamName,
+    GroupId, LogIndex, LogPosition, Outcome, Query, ReadRequest, StreamCommand, StreamId, StreamName,
 };
 
 use crate::archive::ArchiveLookup;
 use crate::cache::{ImmediateRowReader, Owner, Row, RowCache, RowLoad, RowMiss};
 use crate::changes::CapturedChanges;
-use crate::command::{AppendRecord, Applied, Command, LogRecord, WriteResult};
+use crate::command::{AppendRecord, Applied, Command, LogRecord, ReceiptQuery, WriteResult};
 use crate::expiry::TtlHold;
 use crate::group::Group;
 use crate::header::{GroupHeader, TieringStatus};
@@ -18,6 +18,7 @@ use crate::invariants::HeaderProgress;
 use crate::prefetch::{Batch, PREFETCH_BATCH_LENGTH};
 use crate::query::{QueryPlan, RowVisits};
 use crate::read::ReadPlan;
+use crate::receipt_cache::ReceiptCache;
 use crate::{GroupTime, ServiceMillis};
 use tailwater_types::cpu_cache::prefetch_value;
 
@@ -35,6 +36,7 @@ pub struct StateMachines {
     /// Indexed by group ID.
     groups: Vec<Option<Box<Group>>>,
     pub(crate) cache: RowCache,
+    receipts: ReceiptCache,
     group_count: u32,
     faulty_name: Option<&'static str>,
     last_generation: u32,
@@ -60,6 +62,7 @@ impl StateMachines {
         Self {
             groups: Vec::new(),
             cache,
+            receipts: ReceiptCache::default(),
             group_count: 1,
             faulty_name: None,
             last_generation: 0,
@@ -72,6 +75,11 @@ impl StateMachines {
     pub fn with_group_count(self, group_count: u32) -> Self {
         assert!(self.groups.is_empty() && group_count > 0, "cannot set group_count to {group_count}");
         Self { group_count, ..self }
+    }
+
+    /// Sets the memory for [`Self::answer_from_cached_receipt`], by default none.
+    pub fn with_receipt_cache(self, budget_bytes: usize) -> Self {
+        Self { receipts: ReceiptCache::new(budget_bytes), ..self }
     }
 
     /// For tests: makes apply differ from that of other replicas. Each change of the stream `name` also closes it.
@@ -161,6 +169,12 @@ impl StateMachines {
         lookup: Option<&ArchiveLookup>,
     ) -> Result<Applied<WriteResult>, RowMiss> {
         self.change_group(group, |state, cache| state.apply_write(cache, position, time, command, lookup))
+    }
+
+    /// Returns the answer to a [`WriteResult::NeedsReceipt`] of `group`, if a recent checkpoint has saved that receipt.
+    pub fn answer_from_cached_receipt(&mut self, group: GroupId, query: &ReceiptQuery) -> Option<Outcome> {
+        let owner = self.find_open_group(group)?.owner;
+        Some(query.build_outcome(self.receipts.find_end_offset(owner, query.stream_id, &query.producer)?))
     }
 
     /// Returns whether `command` would get [`WriteResult::NeedsArchive`] now. It loads the name's row if that does not
@@ -311,7 +325,9 @@ impl StateMachines {
     pub fn finish_checkpoint(&mut self, group: GroupId) {
         if let Some(state) = find_group(&mut self.groups, group) {
             let previous_bytes = state.get_unsaved_bytes();
-            state.finish_checkpoint(&mut self.cache);
+            if let Some(batch) = state.finish_checkpoint(&mut self.cache) {
+                self.receipts.add_batch(state.owner, &batch);
+            }
             self.unsaved_bytes -= previous_bytes - state.get_unsaved_bytes();
         }
     }

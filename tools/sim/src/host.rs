@@ -366,6 +366,7 @@ pub(crate) fn count_product_paths(process: &Process) {
         add_path_count("snapshot installed", shard.installed_snapshot_count);
         add_path_count("log memory reserved", shard.log_reservation_count);
         add_path_count("state checksum compared", shard.compared_checksum_count);
+        add_path_count("receipt cached", shard.cached_receipt_count);
         add_path_count("read planned again", shard.replanned_read_count);
     }
     add_path_count("delta snapshot fetched", sample.stats.snapshots.delta_count);

@@ -82,7 +82,8 @@ impl Settings {
             flush_interval: Duration::from_secs(3),
             hot_retention: Duration::ZERO,
             wal_file_bytes: 1 << 20,
-            tuning: Tuning::default(),
+            // Old retries must still reach the hot files and the objects.
+            tuning: Tuning { receipt_cache_bytes: Some(512), ..Tuning::default() },
         };
         Self {
             node_count: 3,
@@ -207,7 +208,12 @@ fn draw_node_config(max_record_bytes: usize) -> NodeConfig {
         router_bytes: draw_limit(budgets.router_bytes, 4 * record_bytes + (64 << 10), 1 << 20),
         ..budgets
     });
-    node.tuning.budgets.iter_mut().for_each(|budgets| budgets.task_router_bytes = budgets.router_bytes);
+    if let Some(budgets) = &mut node.tuning.budgets {
+        budgets.task_router_bytes = budgets.router_bytes;
+        // It is derived from another draw, so that each seed keeps its other values.
+        budgets.receipt_cache_bytes =
+            [0, 256, 2 << 10, 1 << 20][node.tuning.store.change_retention.as_millis() as usize % 4];
+    }
     let log_bytes = node.get_budgets().log_bytes;
     node.tuning.max_wal_batch_bytes = (log_bytes < budgets.log_bytes)
         .then(|| log_bytes + 2 * (record_bytes as usize + MAX_MAINTENANCE_ENTRY_BYTES));

@@ -40,6 +40,8 @@ const REQUIRED_PATHS: &[&str] = &[
     "operator recovers the original of a copy",
     "power loss during recovery",
     "producer fenced",
+    "receipt cached",
+    "receipt_searches",
     "refused: hot budget exhausted",
     "refused: no leader",
     "refused: overloaded",

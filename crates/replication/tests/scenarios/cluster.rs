@@ -197,6 +197,7 @@ impl TestCluster {
                 is_restored_cluster: false,
                 seed: id.into(),
                 row_cache_bytes: 1 << 20,
+                receipt_cache_bytes: 0,
                 log_cache_bytes: 64 << 20,
                 unsaved_budget_bytes: 64 << 20,
                 read_budget_bytes: 64 << 20,

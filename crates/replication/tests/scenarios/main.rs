@@ -18,6 +18,7 @@ mod packet_loss;
 mod parking;
 mod proposal_permits;
 mod queries;
+mod receipts;
 mod state_checks;
 mod stored_requests;
 mod subscriptions;

@@ -296,7 +296,7 @@ fn compute_equal_checksums_on_every_replica() {
 }
 
 fn check_seeds(condition: Option<IncarnationCondition>) {
-    let mut row_tags = BTreeSet::new();
+    let (mut row_tags, mut cached_receipt_count) = (BTreeSet::new(), 0);
     for seed in 0..SEED_COUNT {
         let [(replica, _), .., (last_replica, _)] = run_seed(seed, condition);
         assert!(
@@ -305,7 +305,9 @@ fn check_seeds(condition: Option<IncarnationCondition>) {
         );
         assert!(replica.stored_read_count > 0 && replica.stored_receipt_count > 0, "seed {seed}");
         row_tags.extend(replica.saved.rows.0.keys().map(|key| char::from(key[0])));
+        cached_receipt_count += replica.cached_receipt_count;
     }
+    assert!(cached_receipt_count > 0, "no retry has found its receipt in the cache");
     assert_eq!(String::from_iter(row_tags), "degipqrst", "every kind of row but the manifest occurs");
 }
 

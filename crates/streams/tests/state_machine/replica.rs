@@ -107,6 +107,8 @@ pub struct Replica {
     pub time: GroupTime,
     pub stored_read_count: usize,
     pub stored_receipt_count: usize,
+    /// Those of the stored receipts that were also cached.
+    pub cached_receipt_count: usize,
     capture: Option<(LogIndex, Option<CapturedChanges>)>,
     /// Loads that have read their value but not yet completed.
     loads: Vec<(RowLoad, Option<Bytes>)>,
@@ -114,7 +116,8 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(cache_budget_bytes: usize) -> Self {
-        let mut machines = StateMachines::new(MachineConfig { cache_budget_bytes });
+        let mut machines =
+            StateMachines::new(MachineConfig { cache_budget_bytes }).with_receipt_cache(2 << 10);
         machines.open_group(GROUP, None);
         Self {
             immediate_reader: None,
@@ -124,6 +127,7 @@ impl Replica {
             time: QuorumTime { earliest: UnixMillis(1_800_000_000_000), spread_ms: 0 }.into(),
             stored_read_count: 0,
             stored_receipt_count: 0,
+            cached_receipt_count: 0,
             capture: None,
             loads: Vec::new(),
         }
@@ -212,7 +216,15 @@ impl Replica {
             WriteResult::Outcome(outcome) => ApplyResult::Outcome(outcome),
             WriteResult::NeedsReceipt(query) => {
                 let location = locate_receipt(&self.saved.rows, &query).unwrap();
-                ApplyResult::Outcome(self.read_receipt(&query, location))
+                let outcome = self.read_receipt(&query, location);
+                if let Some(cached_outcome) = self.machines.answer_from_cached_receipt(GROUP, &query) {
+                    assert_eq!(
+                        cached_outcome, outcome,
+                        "the cache contradicts the saved state for {query:?}"
+                    );
+                    self.cached_receipt_count += 1;
+                }
+                ApplyResult::Outcome(outcome)
             }
             WriteResult::NeedsArchive => panic!("{} is not archived", command.name),
         })
