@@ -14,6 +14,7 @@ use tailwater_types::ByteString;
 use tokio::time::Instant;
 
 use crate::GatewayMetrics;
+use crate::protocol::event_source::split_event_id;
 use crate::protocol::problem::{ErrorCode, Problem};
 
 /// A tail ends after this long even if its token is valid for longer, which keeps timers in range.
@@ -47,6 +48,7 @@ pub struct Credentials<'a> {
     fetch_site: Option<&'a [u8]>,
     host: Option<&'a [u8]>,
     resume_ticket: Option<&'a [u8]>,
+    last_event_id: Option<&'a [u8]>,
     query: &'a str,
 }
 
@@ -65,6 +67,7 @@ impl<'a> Credentials<'a> {
                 "sec-fetch-site" => &mut credentials.fetch_site,
                 "host" => &mut credentials.host,
                 "stream-resume-ticket" => &mut credentials.resume_ticket,
+                "last-event-id" => &mut credentials.last_event_id,
                 _ => continue,
             };
             field.get_or_insert(value.trim_ascii());
@@ -85,7 +88,12 @@ impl<'a> Credentials<'a> {
 
     /// A malformed ticket counts as absent.
     fn find_ticket(&self) -> Option<ResumeTicket> {
-        ResumeTicket::parse(self.resume_ticket?)
+        ResumeTicket::parse(self.resume_ticket.or_else(|| split_event_id(self.last_event_id?).1)?)
+    }
+
+    /// Returns whether the sender can set request headers.
+    pub(crate) fn has_authorization_header(&self) -> bool {
+        self.authorization.is_some()
     }
 
     /// Returns whether a browser sent the request for a page of another origin.

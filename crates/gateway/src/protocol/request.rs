@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
-use tailwater_access::{Action, Denial, TokenValidity};
+use tailwater_access::{Action, Denial, ResumeTicket, TokenValidity};
 use tailwater_types::limits::{MAX_APPEND_BYTES, MAX_READ_PAGE_BYTES};
 use tailwater_types::{
     Append, ByteString, ClientRequestId, ClusterId, Create, CreationToken, IncarnationCondition, MediaType,
@@ -12,6 +12,7 @@ use tailwater_types::{
 };
 
 use super::entity_tag::ConditionalHeaders;
+use super::event_source::split_event_id;
 use super::extended::{ExtendedRequest, parse_flag, parse_fork, parse_purge};
 use super::feeds::{FeedRequest, MAX_FEED_BODY_BYTES};
 use super::json;
@@ -119,6 +120,16 @@ pub struct ReadQuery {
     pub token: TokenValidity,
     /// Identifies the sender by its token. Absent on a node that has no keys.
     pub subject_id: Option<tailwater_types::ClientId>,
+    /// Present for an SSE read by a browser's `EventSource`.
+    pub event_source: Option<Box<EventSourceOptions>>,
+}
+
+/// How an `EventSource` gets its resume ticket.
+#[derive(Debug, Clone)]
+pub struct EventSourceOptions {
+    /// False for a library that imitates it with request headers, and may not expect a further type of event.
+    pub accepts_ticket: bool,
+    pub resume_ticket: Option<ResumeTicket>,
 }
 
 impl StreamRequest {
@@ -382,7 +393,7 @@ impl ReadQuery {
         let mut bounds = ReadBounds::parse(head.query, mode, offset.is_some())?;
         bounds.take_if(|_| last_event_id.is_some());
         let start = match (last_event_id, offset) {
-            (Some(id), _) => parse_start("Last-Event-ID", &String::from_utf8_lossy(id))?,
+            (Some(id), _) => parse_start("Last-Event-ID", &String::from_utf8_lossy(split_event_id(id).0))?,
             (None, Some(offset)) => parse_start("offset", &offset)?,
             (None, None) if bounds.is_some_and(|bounds| bounds.tail_length.is_some()) => ReadStart::Tail,
             (None, None) if mode == ReadMode::CatchUp => ReadStart::Beginning,
@@ -401,6 +412,7 @@ impl ReadQuery {
             heartbeat_seconds: heartbeat.as_deref().map(parse_heartbeat).transpose()?,
             token: TokenValidity::default(),
             subject_id: None,
+            event_source: None,
         })
     }
 }

@@ -29,8 +29,10 @@ const CURSOR_SUFFIX_BYTES: usize = b"\"}\nid:\n\n".len() + OffsetToken::BYTE_COU
 /// How a response represents stream bytes in data events.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Framing {
-    /// Whole UTF-8 characters, with one `data:` line for each line of text.
+    /// Whole UTF-8 characters, with one `data:` line for each line of text. The response ends before invalid UTF-8.
     Text,
+    /// The same, with U+FFFD in place of invalid UTF-8.
+    LossyText,
     /// An array of whole messages.
     Json,
     /// Base64 of the bytes.
@@ -40,19 +42,11 @@ pub enum Framing {
 }
 
 impl Framing {
-    /// Chooses base64 if `first_chunk` begins with invalid UTF-8. That chunk must reach the tail or have
-    /// [`MAX_CHARACTER_BYTES`], so that a reader that reconnects at invalid UTF-8 gets base64.
-    pub fn select(media_type: &MediaType, requests_base64: bool, first_chunk: Option<&Chunk>) -> Self {
-        let is_valid_text = |chunk: &Chunk| {
-            let prefix = scan_text(&chunk.data, chunk.close_reason.is_some());
-            prefix.length > 0 || !prefix.is_blocked
-        };
+    pub fn select(media_type: &MediaType, requests_base64: bool) -> Self {
         match media_type {
             MediaType::Json if requests_base64 => Self::JsonBase64,
             MediaType::Json => Self::Json,
-            _ if is_text_type(media_type) && !requests_base64 && first_chunk.is_none_or(is_valid_text) => {
-                Self::Text
-            }
+            _ if is_text_type(media_type) && !requests_base64 => Self::Text,
             _ => Self::Base64,
         }
     }
@@ -68,6 +62,26 @@ impl Framing {
 
 pub fn is_text_type(media_type: &MediaType) -> bool {
     media_type.as_str().starts_with("text/")
+}
+
+/// Returns whether a response that starts with `first_chunk` cannot use [`Framing::Text`]. The chunk must reach the tail
+/// or have [`MAX_CHARACTER_BYTES`], so that a reader that reconnects at invalid UTF-8 gets base64.
+pub fn starts_with_invalid_text(first_chunk: &Chunk) -> bool {
+    let prefix = scan_text(&first_chunk.data, first_chunk.close_reason.is_some());
+    prefix.length == 0 && prefix.is_blocked
+}
+
+/// Returns the length of `data` without a final character that further bytes can complete.
+pub fn find_character_end(data: &[u8]) -> usize {
+    let is_incomplete =
+        |&start: &usize| str::from_utf8(&data[start..]).is_err_and(|error| error.error_len().is_none());
+    let starts = data.len().saturating_sub(MAX_CHARACTER_BYTES - 1)..data.len();
+    starts.rev().find(is_incomplete).unwrap_or(data.len())
+}
+
+/// Returns the ID of the control event that ends `frame`.
+pub fn get_last_event_id(frame: &[u8]) -> &[u8] {
+    &frame[frame.len() - b"\n\n".len() - OffsetToken::BYTE_COUNT..][..OffsetToken::BYTE_COUNT]
 }
 
 /// The prefix of some bytes that a data event can carry.
@@ -175,6 +189,8 @@ impl EventEncoder {
             && is_shareable
             && self.held_bytes.is_empty()
             && !self.is_inside_event()
+            // Both kinds of text share one cache.
+            && (self.framing != Framing::LossyText || str::from_utf8(&chunk.data).is_ok())
         {
             _ = cache.set(frame.clone());
         }
@@ -212,6 +228,8 @@ impl EventEncoder {
         let is_closed = chunk.close_reason.is_some();
         let length = match self.framing {
             Framing::Text => return Some(scan_text(data, is_closed)),
+            Framing::LossyText if !is_closed && data.ends_with(b"\r") => data.len() - 1,
+            Framing::LossyText if !is_closed => find_character_end(data),
             // The tail is always a message boundary. Before it, only a separator proves one.
             Framing::Json | Framing::JsonBase64 if !chunk.is_up_to_date && !is_closed => {
                 memchr::memrchr(json::SEPARATOR, data)?
@@ -231,18 +249,22 @@ impl EventEncoder {
 
     fn finish_frame(&mut self, control: &Control, frame: &mut Vec<u8>) {
         let token = OffsetToken { stream_id: self.stream_id, offset: control.next_offset }.to_ascii();
+        let is_data_altered = self.open_event.as_ref().is_some_and(DataEvent::is_altered);
         if let Some(event) = self.open_event.take() {
             event.finish(frame);
             write_event_end(frame, &token);
         }
-        write_control_event(frame, &token, control);
+        write_control_event(frame, &token, control, is_data_altered);
     }
 }
 
-fn write_control_event(frame: &mut Vec<u8>, token: &[u8], control: &Control) {
+fn write_control_event(frame: &mut Vec<u8>, token: &[u8], control: &Control, is_data_altered: bool) {
     frame.extend_from_slice(b"event: control\ndata:{\"streamNextOffset\":\"");
     frame.extend_from_slice(token);
     frame.push(b'"');
+    if is_data_altered {
+        frame.extend_from_slice(b",\"dataAltered\":true");
+    }
     if control.is_up_to_date || control.close_reason.is_some() {
         frame.extend_from_slice(b",\"upToDate\":true");
     }

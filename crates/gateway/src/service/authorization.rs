@@ -129,6 +129,9 @@ fn authorize_stream_request(
             .or_else(|_| grant.authorize_action(name.as_str(), Action::Read)),
         StreamRequest::Read(query) => {
             query.token = grant.validity.clone();
+            if let Some(options) = query.event_source.as_mut().filter(|options| options.accepts_ticket) {
+                options.resume_ticket = grant.resume_ticket;
+            }
             query.subject_id = grant.subject_hash.map(ClientId);
             grant.authorize_action(query.name.as_str(), Action::Read)
         }

@@ -33,7 +33,9 @@ use crate::protocol::event_source::{convert_retryable_error, is_event_source};
 use crate::protocol::extended::ExtendedRequest;
 use crate::protocol::multi_tail::{MAX_MULTI_TAIL_BODY_BYTES, MultiTailQuery, is_multi_tail_path};
 use crate::protocol::problem::{ErrorCode, Problem};
-use crate::protocol::request::{ReadMode, RequestHead, STREAM_PATH_PREFIX, StreamRequest, find_encoded_name};
+use crate::protocol::request::{
+    EventSourceOptions, ReadMode, RequestHead, STREAM_PATH_PREFIX, StreamRequest, find_encoded_name,
+};
 use crate::protocol::response::{CachePolicy, ResponseHead};
 use crate::writers::WriteCharge;
 use crate::{AdminHandler, AdminRequest, Credentials};
@@ -219,6 +221,12 @@ impl RequestDispatcher {
             is_refusal_reported: false,
             queue_time: Duration::ZERO,
         };
+        if let (true, Ok(Route::Stream(StreamRequest::Read(query)))) =
+            (request.options.is_event_source, &mut request.route)
+        {
+            let accepts_ticket = !credentials.has_authorization_header();
+            query.event_source = Some(Box::new(EventSourceOptions { accepts_ticket, resume_ticket: None }));
+        }
         match needs_token.then(|| guard.authenticate_request(&credentials)) {
             None => {}
             Some(Authentication::Complete(grant)) => self.authorize_request(&mut request, grant),

@@ -16,8 +16,9 @@ use crate::GatewayConfig;
 use crate::client::Client;
 use crate::fair_share::FairReservation;
 use crate::protocol::cursor::CursorGenerator;
+use crate::protocol::event_source::ReconnectHints;
 use crate::protocol::request::ReadQuery;
-use crate::protocol::sse::{EventEncoder, HEARTBEAT};
+use crate::protocol::sse::{EventEncoder, HEARTBEAT, get_last_event_id};
 
 /// The official TypeScript client stops after three responses that each end within one second.
 const MIN_RESPONSE_DURATION: Duration = Duration::from_millis(1100);
@@ -44,6 +45,8 @@ pub struct EventStream {
     phase: Phase,
     pub reader: TailReader,
     encoder: EventEncoder,
+    /// Present for an `EventSource`.
+    hints: Option<Box<ReconnectHints>>,
     cursors: CursorGenerator,
     timer: ResponseTimer,
     earliest_end: Instant,
@@ -59,6 +62,7 @@ impl EventStream {
         client: Rc<Client>,
         tail: Tail,
         encoder: EventEncoder,
+        hints: Option<Box<ReconnectHints>>,
         first_chunk: Option<Rc<Chunk>>,
         query: &ReadQuery,
     ) -> Self {
@@ -67,6 +71,7 @@ impl EventStream {
             timer: ResponseTimer::new(config, &client, query.heartbeat_seconds, query.token.clone()),
             reader: TailReader::new(tail, client.get_client_id(query), client, first_chunk),
             encoder,
+            hints,
             cursors: CursorGenerator::new(query.cursor),
             earliest_end: Instant::now() + MIN_RESPONSE_DURATION,
             authorized_end: StreamOffset::ZERO,
@@ -84,52 +89,54 @@ impl EventStream {
         max_bytes: usize,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Bytes, BodyAborted>>> {
+        if let Some(output) = self.hints.as_mut().and_then(|hints| hints.take_output()) {
+            return Poll::Ready(Some(Ok(output)));
+        }
         loop {
             let is_inside_event = self.encoder.is_inside_event();
-            let output =
-                match self.phase {
-                    Phase::Starting => {
-                        self.phase = Phase::Streaming;
-                        Some(self.encoder.encode_tail_position(
-                            self.reader.get_tail().get_offset(),
-                            self.cursors.get_cursor(),
-                        ))
-                    }
-                    Phase::Streaming if self.timer.is_elapsed() => self.handle_timer(),
-                    // In a JSON replay, nearly every part ends one event and opens the next.
-                    Phase::Streaming if is_inside_event && self.reader.get_tail().claim_reconnect(1) => {
-                        self.finish_event();
-                        None
-                    }
-                    Phase::FinishingEvent { .. } if !is_inside_event => self.handle_item(TailItem::Draining),
-                    Phase::FinishingEvent { is_waiting } => {
-                        let poll = self.reader.poll_item(max_bytes, true, context);
-                        self.phase = Phase::FinishingEvent { is_waiting: poll.is_pending() };
-                        let Poll::Ready(item) = poll else {
-                            if !is_waiting {
-                                self.timer.set_deadline(Instant::now() + LAST_EVENT_READ_TIMEOUT);
-                            }
-                            return self.timer.poll_deadline(context).map(|()| Some(Err(BodyAborted)));
-                        };
-                        self.handle_item(item)
-                    }
-                    Phase::Streaming => match self.reader.poll_item(max_bytes, is_inside_event, context) {
-                        Poll::Ready(item) => self.handle_item(item),
-                        Poll::Pending if self.reader.get_tail().claim_reconnect(1) => {
-                            self.handle_item(TailItem::Draining)
+            let output = match self.phase {
+                Phase::Starting => {
+                    self.phase = Phase::Streaming;
+                    let offset = self.reader.get_tail().get_offset();
+                    let frame = self.encoder.encode_tail_position(offset, self.cursors.get_cursor());
+                    self.record_frame(&frame, false);
+                    Some(frame)
+                }
+                Phase::Streaming if self.timer.is_elapsed() => self.handle_timer(),
+                // In a JSON replay, nearly every part ends one event and opens the next.
+                Phase::Streaming if is_inside_event && self.reader.get_tail().claim_reconnect(1) => {
+                    self.finish_event();
+                    None
+                }
+                Phase::FinishingEvent { .. } if !is_inside_event => self.handle_item(TailItem::Draining),
+                Phase::FinishingEvent { is_waiting } => {
+                    let poll = self.reader.poll_item(max_bytes, true, context);
+                    self.phase = Phase::FinishingEvent { is_waiting: poll.is_pending() };
+                    let Poll::Ready(item) = poll else {
+                        if !is_waiting {
+                            self.timer.set_deadline(Instant::now() + LAST_EVENT_READ_TIMEOUT);
                         }
-                        Poll::Pending => {
-                            ready!(self.timer.poll_deadline(context));
-                            self.handle_timer()
-                        }
-                    },
-                    // Some clients would take the incomplete event of a cleanly ended response for data.
-                    Phase::Ending | Phase::Ended if is_inside_event => {
-                        return Poll::Ready(Some(Err(BodyAborted)));
+                        return self.timer.poll_deadline(context).map(|()| Some(Err(BodyAborted)));
+                    };
+                    self.handle_item(item)
+                }
+                Phase::Streaming => match self.reader.poll_item(max_bytes, is_inside_event, context) {
+                    Poll::Ready(item) => self.handle_item(item),
+                    Poll::Pending if self.reader.get_tail().claim_reconnect(1) => {
+                        self.handle_item(TailItem::Draining)
                     }
-                    Phase::Ending => return self.timer.poll_deadline(context).map(|()| None),
-                    Phase::Ended => return Poll::Ready(None),
-                };
+                    Poll::Pending => {
+                        ready!(self.timer.poll_deadline(context));
+                        self.handle_timer()
+                    }
+                },
+                // Some clients would take the incomplete event of a cleanly ended response for data.
+                Phase::Ending | Phase::Ended if is_inside_event => {
+                    return Poll::Ready(Some(Err(BodyAborted)));
+                }
+                Phase::Ending => return self.timer.poll_deadline(context).map(|()| None),
+                Phase::Ended => return Poll::Ready(None),
+            };
             if let Some(output) = output {
                 return Poll::Ready(Some(Ok(output)));
             }
@@ -173,13 +180,28 @@ impl EventStream {
         } else if chunk.close_reason.is_some() {
             self.phase = Phase::Ended;
         }
-        self.reader.record_delivery(chunk, encoded.frame.is_some() && !self.encoder.is_inside_event());
+        let complete_frame = encoded.frame.as_ref().filter(|_| !self.encoder.is_inside_event());
+        self.reader.record_delivery(chunk, complete_frame.is_some());
+        if let Some(frame) = complete_frame {
+            // A page that does not close its `EventSource` after the closure must not reconnect rapidly.
+            self.record_frame(frame, chunk.close_reason.is_none());
+        }
         encoded.frame
+    }
+
+    fn record_frame(&mut self, frame: &[u8], is_active: bool) {
+        if let Some(hints) = &mut self.hints {
+            hints.record_frame(get_last_event_id(frame), is_active);
+        }
     }
 
     fn handle_timer(&mut self) -> Option<Bytes> {
         match self.timer.take_event(self.reader.get_client(), || self.reader.get_tail().claim_rotation(1)) {
-            TimerEvent::Heartbeat => (!self.encoder.is_inside_event()).then(|| Bytes::from_static(HEARTBEAT)),
+            TimerEvent::Heartbeat if self.encoder.is_inside_event() => None,
+            TimerEvent::Heartbeat => {
+                self.hints.iter_mut().for_each(|hints| hints.record_heartbeat());
+                Some(Bytes::from_static(HEARTBEAT))
+            }
             TimerEvent::End => {
                 self.finish_event();
                 None

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tailwater_router::{Chunk, Tail, TailItem};
-use tailwater_types::{MediaType, ReadPage, ReadStart, StreamError, StreamInfo, StreamOffset};
+use tailwater_types::{
+    ClusterVersion, MediaType, ReadPage, ReadStart, StreamError, StreamInfo, StreamOffset,
+};
 use tokio::time::{Instant, timeout_at};
 
 use super::deadline::Deadline;
@@ -17,11 +19,12 @@ use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
 use crate::client::Client;
 use crate::guard::get_tail_deadline;
 use crate::protocol::cursor::CursorGenerator;
+use crate::protocol::event_source::ReconnectHints;
 use crate::protocol::json;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::ReadQuery;
 use crate::protocol::response::{CachePolicy, Header, ResponseHead, build_token};
-use crate::protocol::sse::{EventEncoder, Framing, MAX_CHARACTER_BYTES};
+use crate::protocol::sse::{EventEncoder, Framing, MAX_CHARACTER_BYTES, starts_with_invalid_text};
 
 pub const TEXT_EVENT_HEADERS: &[(Header, &str)] = &[(Header::AccelBuffering, "no")];
 const BASE64_EVENT_HEADERS: &[(Header, &str)] =
@@ -104,9 +107,18 @@ impl StreamService {
         if let (MediaType::Json, Some(chunk)) = (&media_type, &first_chunk) {
             json::check_message_start(&chunk.data)?;
         }
-        let framing = Framing::select(&media_type, query.requests_base64, first_chunk.as_deref());
+        let framing = match Framing::select(&media_type, query.requests_base64) {
+            // It would take base64 for text, because it cannot see the header.
+            Framing::Text if query.event_source.is_some() => Framing::LossyText,
+            Framing::Text if first_chunk.as_deref().is_some_and(starts_with_invalid_text) => Framing::Base64,
+            framing => framing,
+        };
         let encoder = EventEncoder::new(info.stream_id, framing);
-        let events = EventStream::new(&self.config, client.clone(), tail, encoder, first_chunk, query);
+        // A node of release 0.4 refuses an ID with a ticket, which would stop the `EventSource` for good.
+        let allows_ticket = || self.router.get_feed_limits().cluster_version >= ClusterVersion::REPLICA_READS;
+        let hints = (query.event_source.as_ref())
+            .map(|options| Box::new(ReconnectHints::new(options.resume_ticket.filter(|_| allows_ticket()))));
+        let events = EventStream::new(&self.config, client.clone(), tail, encoder, hints, first_chunk, query);
         let head = ResponseHead {
             heartbeat_seconds: query.heartbeat_seconds,
             static_headers: if framing.is_base64() { BASE64_EVENT_HEADERS } else { TEXT_EVENT_HEADERS },

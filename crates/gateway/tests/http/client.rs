@@ -16,6 +16,9 @@ pub const TEXT: (&str, &str) = ("content-type", "text/plain");
 pub const JSON: (&str, &str) = ("content-type", "application/json");
 pub const CLOSED: (&str, &str) = ("stream-closed", "TRUE");
 
+/// The headers by which a node recognizes a browser's `EventSource`.
+pub const EVENT_SOURCE: [(&str, &str); 2] = [("accept", "text/event-stream"), ("cache-control", "no-cache")];
+
 pub type Headers<'a> = &'a [(&'a str, &'a str)];
 
 /// Opens an HTTP/1.1 connection per request, or shares one HTTP/2 connection.

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tailwater_gateway::GatewayConfig;
 use tailwater_types::Unavailability;
 
-use crate::client::{CLOSED, TEXT};
+use crate::client::{CLOSED, EVENT_SOURCE, TEXT};
 use crate::server::{ReadLimits, run_test, run_test_with_config, wait_until};
 
 #[test]
@@ -191,8 +191,7 @@ fn deliver_long_backlog_and_later_append_despite_short_or_refused_pages() {
 fn let_event_source_reconnect_after_retryable_error() {
     run_test(async |server| {
         let client = server.create_http1_client();
-        let headers = [("accept", "text/event-stream"), ("cache-control", "no-cache")];
-        let connect = async || client.send("GET", "s?offset=-1&live=sse", &headers, "").await;
+        let connect = async || client.send("GET", "s?offset=-1&live=sse", &EVENT_SOURCE, "").await;
         connect().await.assert_problem(404, "stream_not_found").await;
         client.create_stream("s", &[TEXT], "a").await;
         server.refusal.set(Some(tailwater_types::Unavailability::StorageUnavailable));
@@ -204,6 +203,53 @@ fn let_event_source_reconnect_after_retryable_error() {
         assert!(!body.ends_with(b"\n\n"), "an empty event can reset Last-Event-ID");
         server.refusal.set(None);
         assert_eq!(connect().await.read_frame().await, ("a".into(), 1));
+    });
+}
+
+#[test]
+fn keep_sending_text_to_event_source_after_invalid_text() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], b"a\xf0\x9f").await;
+        let mut tail = client.send("GET", "s?offset=0&live=sse", &EVENT_SOURCE, "").await;
+        assert_eq!(tail.read_frame().await, ("a".into(), 1));
+        assert!(tail.read_event().await.unwrap().starts_with("retry:"));
+        client.append_bytes("s", &[TEXT], "b").await;
+        let mut resumed = client.send("GET", "s?offset=1&live=sse", &EVENT_SOURCE, "").await;
+        assert_eq!(resumed.get_header("stream-sse-data-encoding"), None);
+        for tail in [&mut tail, &mut resumed] {
+            assert_eq!(tail.read_frame().await, ("\u{fffd}b".into(), 4));
+        }
+    });
+}
+
+#[test]
+fn give_event_source_a_short_retry_delay_only_while_it_gets_bytes() {
+    run_test(async |server| {
+        let client = server.create_memory_client();
+        client.create_stream("s", &[TEXT], "").await;
+        tokio::time::pause();
+        let mut tail = client.send("GET", "s?offset=0&live=sse&heartbeat=1", &EVENT_SOURCE, "").await;
+        // Returns whether the next delay is short, and the number of heartbeats before it.
+        let mut read_delay = async || {
+            let mut heartbeat_count = 0;
+            loop {
+                let event = tail.read_event().await.unwrap();
+                heartbeat_count += usize::from(event == ":");
+                if let Some(delay_ms) = event.strip_prefix("retry:").map(|text| text.parse().unwrap()) {
+                    assert!((250..3000).contains(&delay_ms), "{event}");
+                    return (delay_ms < 500, heartbeat_count);
+                }
+            }
+        };
+        assert_eq!(read_delay().await, (false, 0));
+        client.append_bytes("s", &[TEXT], "a").await;
+        assert_eq!(read_delay().await, (true, 0));
+        assert!(matches!(read_delay().await, (false, 10..=11)));
+        client.append_bytes("s", &[TEXT], "b").await;
+        assert_eq!(read_delay().await, (true, 0));
+        client.append_bytes("s", &[TEXT, CLOSED], "c").await;
+        assert_eq!(read_delay().await, (false, 0));
     });
 }
 

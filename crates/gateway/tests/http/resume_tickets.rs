@@ -5,8 +5,10 @@ use std::sync::Arc;
 use serde_json::json;
 use tailwater_access::{KeySet, SharedKeys, TokenIssuer, rotate_keys};
 use tailwater_gateway::GatewayConfig;
+use tailwater_router::FeedLimits;
+use tailwater_types::ClusterVersion;
 
-use crate::client::TEXT;
+use crate::client::{EVENT_SOURCE, TEXT};
 use crate::server::{TestServer, run_test_with_config, wait_until};
 use crate::token_queue::{build_target, create_issuer};
 
@@ -113,5 +115,49 @@ fn make_a_long_poll_retry_once_the_secret_of_its_ticket_is_removed() {
         });
         reply.assert_problem(503, "overloaded").await;
         assert_eq!(send_poll().await.read_body().await, "b");
+    });
+}
+
+/// Returns the events of a new response, up to its first heartbeat.
+async fn read_first_events(server: &TestServer, target: &str, headers: &[(&str, &str)]) -> Vec<String> {
+    let (target, mut events) = (format!("{target}&offset=-1&live=sse&heartbeat=1"), Vec::new());
+    let mut tail = server.create_memory_client().send("GET", &target, headers, "").await;
+    while let Some(event) = tail.read_event().await.filter(|event| event != ":") {
+        events.push(event);
+    }
+    events
+}
+
+#[test]
+fn resume_event_source_with_the_ticket_in_its_last_event_id() {
+    run_ticket_test(async |server, mut key_file| {
+        let target = build_target(&key_file.issuer, "reader");
+        tokio::time::pause();
+        let list_ids = async |target: &str, headers: &[(&str, &str)]| -> Vec<String> {
+            let events = read_first_events(&server, target, headers).await;
+            events.iter().filter_map(|event| Some(event.split_once("\nid:")?.1.to_owned())).collect()
+        };
+        let set_version = |cluster_version| {
+            server.router.set_feed_limits(FeedLimits { cluster_version, ..FeedLimits::default() })
+        };
+        set_version(ClusterVersion::RELEASE_0_4_REPAIRS);
+        let plain_ids = list_ids(&target, &EVENT_SOURCE).await;
+        assert!(plain_ids.len() == 2 && !plain_ids.concat().contains('.'), "{plain_ids:?}");
+
+        set_version(ClusterVersion::REPLICA_READS);
+        let authorization = format!("Bearer {}", target.split_once('=').unwrap().1);
+        let library_headers = [EVENT_SOURCE[0], EVENT_SOURCE[1], ("authorization", &authorization)];
+        assert_eq!(list_ids("s?", &library_headers).await, plain_ids);
+        assert_eq!(list_ids(&target, &[]).await, plain_ids);
+        let ids = list_ids(&target, &EVENT_SOURCE).await;
+        assert!(ids[..2] == plain_ids && ids[2].starts_with(&format!("{}.", ids[1])), "{ids:?}");
+
+        for (id, expected_counts) in [(&ids[2], [2, 1, 0]), (&format!("{}.wrong", ids[1]), [3, 1, 0])] {
+            key_file.rotate_secret(usize::MAX);
+            // A response at the tail has one control event, and no data event.
+            let resumed_ids = list_ids(&target, &[EVENT_SOURCE[0], ("last-event-id", id)]).await;
+            assert_eq!((resumed_ids.len(), &resumed_ids[0]), (2, &plain_ids[1]));
+            assert_eq!(get_counts(&server), expected_counts);
+        }
     });
 }

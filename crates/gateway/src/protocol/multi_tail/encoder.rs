@@ -10,7 +10,7 @@ use crate::protocol::batch::write_result;
 use crate::protocol::json;
 use crate::protocol::problem::Problem;
 use crate::protocol::response::get_close_reason_name;
-use crate::protocol::sse::{Framing, MAX_CHARACTER_BYTES, is_text_type};
+use crate::protocol::sse::{Framing, find_character_end, is_text_type};
 
 /// A longer JSON message, with its separator, may be sent in partial events.
 const MAX_WHOLE_MESSAGE_BYTES: usize = (64 << 10) + 1;
@@ -34,14 +34,6 @@ pub fn write_problem_event(index: usize, problem: Problem, output: &mut Vec<u8>)
     output.extend_from_slice(b"data:");
     write_result(index, Err(problem), output);
     output.push(b'\n');
-}
-
-/// Returns the length of `data` without a final character that further bytes can complete.
-fn find_character_end(data: &[u8]) -> usize {
-    let is_incomplete =
-        |&start: &usize| str::from_utf8(&data[start..]).is_err_and(|error| error.error_len().is_none());
-    let starts = data.len().saturating_sub(MAX_CHARACTER_BYTES - 1)..data.len();
-    starts.rev().find(is_incomplete).unwrap_or(data.len())
 }
 
 fn write_base64(data: &[u8], output: &mut Vec<u8>) {
@@ -68,7 +60,7 @@ impl ItemEncoder {
         let encoder = Self {
             index: index as u32,
             stream_id: info.stream_id,
-            framing: Framing::select(&media_type, requests_base64, None),
+            framing: Framing::select(&media_type, requests_base64),
             is_text: is_text_type(&media_type),
             held_bytes: Box::default(),
             is_inside_message,

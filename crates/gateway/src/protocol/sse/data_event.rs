@@ -1,5 +1,7 @@
 //! Writes one data event in parts, so that no reader needs a large message in memory.
 
+use std::borrow::Cow;
+
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
 
@@ -11,6 +13,7 @@ use crate::protocol::json;
 pub struct DataEvent {
     framing: Framing,
     is_empty: bool,
+    is_altered: bool,
     /// The last byte of text. It is LF at the start.
     last_byte: u8,
     /// The bytes of an incomplete base64 group.
@@ -21,16 +24,28 @@ pub struct DataEvent {
 impl DataEvent {
     pub fn begin(framing: Framing, frame: &mut Vec<u8>) -> Self {
         frame.extend_from_slice(b"event: data\ndata:");
-        Self { framing, is_empty: true, last_byte: b'\n', group: [0; 3], group_length: 0 }
+        Self { framing, is_empty: true, is_altered: false, last_byte: b'\n', group: [0; 3], group_length: 0 }
     }
 
     /// Writes the next `stored` bytes, which are not empty.
     pub fn write_part(&mut self, stored: &[u8], frame: &mut Vec<u8>) {
         let is_first = std::mem::take(&mut self.is_empty);
-        match self.framing.is_json() {
-            true => self.write_content(&json::build_array_part(stored, is_first, false), frame),
-            false => self.write_content(stored, frame),
+        match self.framing {
+            Framing::Json | Framing::JsonBase64 => {
+                self.write_content(&json::build_array_part(stored, is_first, false), frame)
+            }
+            Framing::LossyText => {
+                let text = String::from_utf8_lossy(stored);
+                self.is_altered |= matches!(text, Cow::Owned(_));
+                self.write_content(text.as_bytes(), frame);
+            }
+            Framing::Text | Framing::Base64 => self.write_content(stored, frame),
         }
+    }
+
+    /// Returns whether the event's text differs from the stored bytes. In JSON, a CR is only ever whitespace.
+    pub fn is_altered(&self) -> bool {
+        self.is_altered && !self.framing.is_json()
     }
 
     /// Completes the last line.
@@ -54,6 +69,7 @@ impl DataEvent {
     fn write_text(&mut self, mut text: &[u8], frame: &mut Vec<u8>) {
         while let Some(&byte) = text.first() {
             let mut length = 1;
+            self.is_altered |= byte == b'\r';
             match (self.last_byte, byte) {
                 (b'\r', b'\n') => {}
                 (_, b'\r' | b'\n') => frame.extend_from_slice(b"\ndata:"),

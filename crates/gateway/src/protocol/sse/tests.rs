@@ -95,6 +95,21 @@ proptest! {
     }
 
     #[test]
+    fn replace_invalid_text_as_one_decoder_would_in_any_chunks(
+        parts in prop::collection::vec(prop::sample::select(&b"a \r\n\xc3\xa9\xe2\x82\xac\xf0\x9f\x98\x80\xed\xff"[..]), 1..40),
+        chunk_size in 1..20usize,
+    ) {
+        let (stored, mut decoded) = ([&parts[..], b"."].concat(), String::new());
+        let convert_text = |stored| String::from_utf8_lossy(stored).replace("\r\n", "\n").replace('\r', "\n");
+        for (data, next_offset) in encode_in_chunks(Framing::LossyText, &stored, chunk_size) {
+            decoded += &data;
+            // A reconnection at any offset gives the same text.
+            prop_assert_eq!(decoded.clone() + &convert_text(&stored[next_offset..]), convert_text(&stored));
+        }
+        prop_assert_eq!(decoded, convert_text(&stored));
+    }
+
+    #[test]
     fn preserve_bytes_in_any_chunks(stored in prop::collection::vec(any::<u8>(), 1..100), chunk_size in 1..20usize) {
         let events = encode_in_chunks(Framing::Base64, &stored, chunk_size);
         let decoded: Vec<u8> = events.iter().flat_map(|(data, _)| BASE64.decode(data).unwrap()).collect();
@@ -134,6 +149,45 @@ fn send_final_carriage_return_with_closure() {
 }
 
 #[test]
+fn report_altered_data_in_the_control_event() {
+    for (framing, stored, is_altered) in [
+        (Framing::Text, &b"a\r\nb"[..], true),
+        (Framing::Text, b"a\nb", false),
+        (Framing::LossyText, b"a\xf0\x9f", true),
+        (Framing::LossyText, "a\u{fffd}".as_bytes(), false),
+        (Framing::Base64, b"a\r\xff", false),
+        (Framing::Json, &json::encode_messages(b"{\r\"a\":1}").unwrap(), false),
+    ] {
+        let chunk = Chunk { close_reason: Some(CloseReason::Completed), ..build_chunk(0, stored, true) };
+        let frame = EventEncoder::new(STREAM_ID, framing).encode_chunk(&chunk, 1, false).frame.unwrap();
+        let (_, control) = decode_frame(&frame);
+        assert_eq!(
+            (control["dataAltered"] == true, get_next_offset(&control)),
+            (is_altered, stored.len()),
+            "{stored:?}"
+        );
+    }
+}
+
+#[test]
+fn share_only_valid_text_between_exact_and_lossy_readers() {
+    let encode_chunk = |framing, chunk: &Chunk| {
+        EventEncoder::new(STREAM_ID, framing).encode_chunk(chunk, 1, false).frame.unwrap()
+    };
+    let chunk = build_chunk(0, b"ab", true);
+    assert_eq!(
+        encode_chunk(Framing::LossyText, &chunk).as_ptr(),
+        encode_chunk(Framing::Text, &chunk).as_ptr()
+    );
+    let chunk = build_chunk(0, b"a\xffb", true);
+    for (framing, expected) in
+        [(Framing::LossyText, "a\u{fffd}b"), (Framing::Text, "a"), (Framing::LossyText, "a\u{fffd}b")]
+    {
+        assert_eq!(decode_frame(&encode_chunk(framing, &chunk)).0.unwrap(), expected);
+    }
+}
+
+#[test]
 fn share_frame_and_replace_only_its_cursor() {
     let chunk = build_chunk(5, b"hello", true);
     let encode_frame = |cursor| {
@@ -149,9 +203,9 @@ fn share_frame_and_replace_only_its_cursor() {
 fn stop_before_invalid_text_and_withhold_closure() {
     for data in [&b"ab\xffc"[..], b"ab\xe2\x82"] {
         let chunk = Chunk { close_reason: Some(CloseReason::Completed), ..build_chunk(0, data, true) };
-        assert_eq!(Framing::select(&MediaType::PlainText, false, Some(&chunk)), Framing::Text);
+        assert!(!starts_with_invalid_text(&chunk));
         let remainder = Chunk { close_reason: chunk.close_reason, ..build_chunk(2, &data[2..], true) };
-        assert_eq!(Framing::select(&MediaType::PlainText, false, Some(&remainder)), Framing::Base64);
+        assert!(starts_with_invalid_text(&remainder));
         let encoded = EventEncoder::new(STREAM_ID, Framing::Text).encode_chunk(&chunk, 1, false);
         assert!(encoded.needs_base64);
         let (data, control) = decode_frame(&encoded.frame.unwrap());
