@@ -4,14 +4,17 @@
 
 use std::sync::{Arc, LazyLock};
 
-use tailwater_access::{KeySet, ResumeTicket, Scope, Selector, SharedKeys, TokenIssuer, TokenVerifier, rotate_keys};
+use tailwater_access::{
+    KeySet, ResumeTicket, Scope, Selector, SharedKeys, TokenIssuer, TokenVerifier, rotate_keys,
+};
 
 /// A key set, a token with a public-key signature, and the text of its ticket.
 static FIXTURE: LazyLock<(Arc<SharedKeys>, Vec<u8>, Vec<u8>)> = LazyLock::new(|| {
     let issuer = TokenIssuer::parse(&TokenIssuer::generate_key()).unwrap();
     let key_file = rotate_keys(Some(format!(r#"{{"keys":[{}]}}"#, issuer.build_public_key()).as_bytes()), 0);
     let keys = SharedKeys::new(KeySet::parse(key_file.unwrap().as_bytes()).unwrap());
-    let token = issuer.sign_token("a", &Scope { selector: Selector::Prefix("a".into()), actions: Vec::new() }, 1);
+    let token =
+        issuer.sign_token("a", &Scope { selector: Selector::Prefix("a".into()), actions: Vec::new() }, 1);
     let grant = TokenVerifier::new(keys.clone(), 0).verify_token(token.as_bytes(), 0).unwrap();
     (keys, token.into(), grant.resume_ticket.unwrap().to_ascii().into())
 });

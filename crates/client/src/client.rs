@@ -18,6 +18,7 @@ use parking_lot::RwLock;
 use tailwater_types::StreamName;
 use tokio::time::{Instant, timeout};
 
+use crate::authorization::Authorization;
 use crate::endpoint::Endpoint;
 use crate::error::ClientError;
 use crate::message::{Request, Response};
@@ -75,8 +76,7 @@ pub struct Client(pub(crate) Arc<ClientState>);
 #[derive(Debug)]
 pub(crate) struct ClientState {
     pool: legacy::Client<HttpsConnector<UploadConnector>, UploadBody>,
-    /// Marked as sensitive, so that `Debug` omits it.
-    authorization: RwLock<Option<HeaderValue>>,
+    authorization: Authorization,
     pub routes: Routes,
     pub has_connected: AtomicBool,
     pub config: ClientConfig,
@@ -160,11 +160,7 @@ impl Client {
     ///
     /// After an error with status 401, a reader continues with `read_page` and a producer with `retry_append`.
     pub fn set_token(&self, token: &str) -> Result<(), ClientError> {
-        let mut value = HeaderValue::try_from(format!("Bearer {token}"))
-            .map_err(|_| ClientError::InvalidArgument("the token is not a JWT".to_owned()))?;
-        value.set_sensitive(true);
-        *self.0.authorization.write() = Some(value);
-        Ok(())
+        self.0.authorization.set_token(token)
     }
 
     /// Returns a handle for the stream `name`, which need not exist. One trailing slash of `name` is ignored.
@@ -186,9 +182,8 @@ impl ClientState {
             .map_err(|error| ClientError::InvalidArgument(format!("URL {url:?} is invalid: {error}")))?;
         *http_request.method_mut() = request.method.clone();
         *http_request.headers_mut() = request.headers.clone();
-        http_request
-            .headers_mut()
-            .extend(self.authorization.read().clone().map(|value| (AUTHORIZATION, value)));
+        self.authorization
+            .add_headers(http_request.headers_mut(), request.method.is_safe() || request.is_live_read());
         Ok(http_request)
     }
 
@@ -206,7 +201,7 @@ impl ClientState {
         endpoint: &Endpoint,
         request: http::Request<UploadBody>,
     ) -> Result<http::Response<Incoming>, AttemptFailure> {
-        let send_time = Instant::now();
+        let (send_time, sent_authorization) = (Instant::now(), request.headers().get(AUTHORIZATION).cloned());
         let stall = request.body().wait_for_stall(self.config.attempt_timeout);
         let result = tokio::select! {
             biased;
@@ -220,9 +215,10 @@ impl ClientState {
         }
         self.has_connected.store(true, Ordering::Relaxed);
         let response = result.map_err(|error| AttemptFailure::from_error(&error, true))?;
-        response
-            .inspect(|_| endpoint.record_response(send_time))
-            .map_err(|error| AttemptFailure::from_error(&error, true))
+        let response = response.map_err(|error| AttemptFailure::from_error(&error, true))?;
+        endpoint.record_response(send_time);
+        sent_authorization.inspect(|value| self.authorization.record_ticket(value, response.headers()));
+        Ok(response)
     }
 
     pub async fn receive_response(

@@ -77,6 +77,8 @@ impl FailoverWatch {
 struct Health {
     is_suspended: bool,
     is_listed_as_unready: bool,
+    /// Whether the route map says that the node is about to stop, but still leads its groups.
+    is_draining: bool,
     /// Postponed by each response.
     next_probe_time: Option<Instant>,
     last_response_time: Option<Instant>,
@@ -97,6 +99,11 @@ impl Endpoint {
         !health.is_suspended && !health.is_listed_as_unready
     }
 
+    /// Like [`Self::is_available`], but a draining node gets no new live read.
+    pub fn accepts_request(&self, is_live_read: bool) -> bool {
+        self.is_available() && !(is_live_read && self.health.lock().is_draining)
+    }
+
     pub fn is_suspended(&self) -> bool {
         self.health.lock().is_suspended
     }
@@ -109,6 +116,14 @@ impl Endpoint {
     /// Returns whether the endpoint has just become unready.
     pub fn set_listed_readiness(&self, is_ready: bool) -> bool {
         !std::mem::replace(&mut self.health.lock().is_listed_as_unready, !is_ready) && !is_ready
+    }
+
+    pub fn set_draining(&self, is_draining: bool) {
+        let mut health = self.health.lock();
+        // The 503 of a probe may have arrived before the route map.
+        if !std::mem::replace(&mut health.is_draining, is_draining) && is_draining && health.is_suspended {
+            health.next_probe_time = None;
+        }
     }
 
     pub fn record_response(&self, send_time: Instant) {
@@ -167,12 +182,13 @@ impl Endpoint {
         }
     }
 
-    /// Returns whether the endpoint is ready.
+    /// Returns whether the endpoint is ready, or is draining and alive.
     async fn check_readiness(&self, state: &ClientState) -> bool {
         let Ok(request) = state.build_http_request(self, &Request::new(Method::GET, "/readyz")) else {
             return true;
         };
-        state.send_alone(self, request).await.is_ok_and(|response| !response.status.is_server_error())
+        let result = state.send_alone(self, request).await;
+        result.is_ok_and(|response| !response.status.is_server_error() || self.health.lock().is_draining)
     }
 
     /// Before the endpoint's first response, returns the response time of the first other one that is ready.

@@ -23,7 +23,9 @@
 //! # }
 //! ```
 
+mod activity;
 mod attributes;
+mod authorization;
 mod barrier;
 mod batch;
 mod client;

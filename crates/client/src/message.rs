@@ -10,6 +10,7 @@ use http::{HeaderMap, HeaderValue, Method, StatusCode};
 use serde::Deserialize;
 use tailwater_types::{CloseReason, OffsetToken, StreamName};
 
+use crate::activity::ActivityTime;
 use crate::error::ClientError;
 use crate::range::RangeStart;
 
@@ -49,7 +50,8 @@ pub(crate) struct Request {
     pub stops_at_hot_budget: bool,
     /// The start of a catch-up read or a long-poll, whose body must have all bytes up to its next offset.
     pub read_start: Option<RangeStart>,
-    pub is_long_poll: bool,
+    /// Present for a long-poll and for the request of a tail set.
+    pub activity_time: Option<ActivityTime>,
     /// The attempts, also those of clones, that are not known to be without effect.
     pub effective_attempt_count: Arc<AtomicUsize>,
     /// Whether a node may execute a copy of a refused attempt, which a proxy has sent by itself.
@@ -68,10 +70,14 @@ impl Request {
             is_conditional: false,
             stops_at_hot_budget: false,
             read_start: None,
-            is_long_poll: false,
+            activity_time: None,
             effective_attempt_count: Arc::default(),
             may_have_accepted_copy: Arc::default(),
         }
+    }
+
+    pub fn is_live_read(&self) -> bool {
+        self.activity_time.is_some()
     }
 
     /// Adds the header `name`, which makes a late attempt harmless.

@@ -9,6 +9,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tailwater_types::{CloseReason, MediaType, OffsetToken, ReadStart};
 use tokio::time::Instant;
 
+use crate::activity::ActivityTime;
 use crate::error::ClientError;
 use crate::message::Request;
 use crate::range::{RangeOptions, RangeStart};
@@ -50,6 +51,7 @@ pub struct Reader {
     close_reason: Option<CloseReason>,
     cursor: Option<String>,
     page_bytes: u64,
+    activity_time: ActivityTime,
 }
 
 impl Reader {
@@ -64,6 +66,7 @@ impl Reader {
             close_reason: None,
             cursor: None,
             page_bytes: INITIAL_PAGE_BYTES,
+            activity_time: ActivityTime::now(),
         }
     }
 
@@ -123,6 +126,7 @@ impl Reader {
             if let Some(media_type) = media_type
                 && (media_type != MediaType::Json || data != "[]")
             {
+                self.activity_time = ActivityTime::now();
                 return Ok(Some(Page { data, media_type, end }));
             }
         }
@@ -143,7 +147,7 @@ impl Reader {
         let mut request = self.stream.build_request(Method::GET);
         request.read_start = Some(self.range.start);
         request.target += &self.range.build_query();
-        request.is_long_poll = self.is_up_to_date;
+        request.activity_time = self.is_up_to_date.then_some(self.activity_time);
         if self.is_up_to_date {
             // The node answers within `heartbeat` seconds, whatever its `http.long_poll_timeout` is.
             let seconds = self.stream.client.0.config.attempt_timeout.as_secs() / 2;

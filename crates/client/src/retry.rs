@@ -63,6 +63,11 @@ impl AttemptFailure {
         }
     }
 
+    /// Returns whether a connection has ended or fallen silent after it was established.
+    fn is_connection_loss(&self) -> bool {
+        !self.is_response() && self.may_have_executed
+    }
+
     fn is_response(&self) -> bool {
         matches!(self.kind, FailureKind::Status | FailureKind::Overload)
     }
@@ -94,8 +99,10 @@ impl Client {
             let name = request.stream.as_ref().filter(|_| round_failure_count <= 1);
             let failed_endpoint = previous_endpoint.as_ref().filter(|_| round_failure_count > 0);
             let endpoint = name
-                .and_then(|name| routes.find_preferred_endpoint(name, failed_endpoint))
-                .unwrap_or_else(|| routes.choose_default_endpoint());
+                .and_then(|name| {
+                    routes.find_preferred_endpoint(name, failed_endpoint, request.is_live_read())
+                })
+                .unwrap_or_else(|| routes.choose_default_endpoint(request.is_live_read()));
             // The attempt stays counted if this future is dropped.
             request.effective_attempt_count.fetch_add(1, Ordering::SeqCst);
             let result = self.send_monitored(&endpoint, request, failover_count).await;
@@ -133,6 +140,14 @@ impl Client {
             if remaining.is_zero() || (have_all_failed && !state.has_connected.load(Ordering::Relaxed)) {
                 return Err(failure.build_error(&endpoint, request.may_have_executed()));
             }
+            // Only the first attempt of a long-poll continues a connected reader.
+            if let Some(activity_time) = request.activity_time
+                && previous_endpoint.is_none()
+                && failure.is_connection_loss()
+            {
+                sleep(activity_time.draw_reconnect_delay()).await;
+                first_failure_time = Some(Instant::now());
+            }
             if have_all_failed || failure.kind == FailureKind::Overload {
                 sleep(failure.draw_delay(round_count, remaining)).await;
                 (round_failure_count, round_count) = (0, round_count + 1);
@@ -160,7 +175,7 @@ impl Client {
         let result = tokio::select! {
             biased;
             result = self.send_attempt(endpoint, request) => result?,
-            () = failover.wait_for_failover(request.is_long_poll), if can_fail_over => Err(AttemptFailure::for_failover()),
+            () = failover.wait_for_failover(request.is_live_read()), if can_fail_over => Err(AttemptFailure::for_failover()),
         };
         if result.as_ref().is_err_and(|failure| failure.kind == FailureKind::Transport) {
             endpoint.suspend();

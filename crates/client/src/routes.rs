@@ -34,6 +34,9 @@ pub struct RouteNode {
     /// Whether the node passes `/readyz`.
     #[serde(rename = "ready")]
     pub is_ready: bool,
+    /// Whether it is about to stop. It still leads its groups, and gets all requests except new live reads.
+    #[serde(rename = "draining", default)]
+    pub is_draining: bool,
     /// The IDs of the nodes with which it shares a group.
     #[serde(default)]
     pub peers: Vec<u32>,
@@ -44,6 +47,8 @@ struct RouteMap {
     nodes: Vec<RouteNode>,
     /// The node ID of each group's leader.
     leaders: Vec<u32>,
+    #[serde(default)]
+    tail_nodes: TailNodes,
     partition_delimiter: Option<PartitionDelimiter>,
     /// The nodes whose URL is allowed, by ID.
     #[serde(skip)]
@@ -52,12 +57,26 @@ struct RouteMap {
     entity_tag: Option<String>,
 }
 
+/// The node for the new live reads of each group whose leader should not get them.
+#[derive(Debug, Default, Deserialize)]
+#[serde(from = "Vec<(usize, u32)>")]
+struct TailNodes(HashMap<usize, u32>);
+
+impl From<Vec<(usize, u32)>> for TailNodes {
+    fn from(entries: Vec<(usize, u32)>) -> Self {
+        Self(entries.into_iter().collect())
+    }
+}
+
 /// The answer to a poll that names the client's map.
 #[derive(Deserialize)]
 struct RouteChanges {
     changed_nodes: Vec<RouteNode>,
     /// Each is a group and its leader's node ID.
     changed_leaders: Vec<(usize, u32)>,
+    /// Always complete.
+    #[serde(default)]
+    tail_nodes: TailNodes,
 }
 
 impl RouteMap {
@@ -69,7 +88,8 @@ impl RouteMap {
         }
         let nodes = self.nodes.iter().cloned().chain(changes.changed_nodes).map(|node| (node.id, node));
         let nodes = BTreeMap::from_iter(nodes).into_values().collect();
-        Some(Self { nodes, leaders, partition_delimiter: self.partition_delimiter, ..Self::default() })
+        let (tail_nodes, partition_delimiter) = (changes.tail_nodes, self.partition_delimiter);
+        Some(Self { nodes, leaders, tail_nodes, partition_delimiter, ..Self::default() })
     }
 
     fn get_partitioning(&self) -> Partitioning {
@@ -78,6 +98,10 @@ impl RouteMap {
 
     fn find_leader(&self, name: &StreamName) -> Option<u32> {
         self.iter_preferred_nodes(name).next()
+    }
+
+    fn find_tail_node(&self, name: &StreamName) -> Option<u32> {
+        self.tail_nodes.0.get(&self.find_group(name)?).copied()
     }
 
     fn find_group(&self, name: &StreamName) -> Option<usize> {
@@ -146,17 +170,32 @@ impl Routes {
         self.configured_endpoints.iter().chain(map.endpoints.values()).any(|endpoint| endpoint.is_available())
     }
 
-    /// Returns the leader of `name`, or else one of its peers, but not `failed_endpoint`.
+    /// Returns the leader of `name`, or else one of its peers, but not `failed_endpoint`. For a live read, the tail node
+    /// of its group comes first.
     pub fn find_preferred_endpoint(
         &self,
         name: &StreamName,
         failed_endpoint: Option<&Arc<Endpoint>>,
+        is_live_read: bool,
     ) -> Option<Arc<Endpoint>> {
         let map = self.map.read();
         let is_eligible = |endpoint: &&Arc<Endpoint>| {
-            endpoint.is_available() && failed_endpoint.is_none_or(|failed| !Arc::ptr_eq(failed, endpoint))
+            endpoint.accepts_request(is_live_read)
+                && failed_endpoint.is_none_or(|failed| !Arc::ptr_eq(failed, endpoint))
         };
-        map.iter_preferred_nodes(name).filter_map(|node| map.endpoints.get(&node)).find(is_eligible).cloned()
+        let tail_node = is_live_read.then(|| map.find_tail_node(name)).flatten();
+        let nodes = tail_node.into_iter().chain(map.iter_preferred_nodes(name));
+        nodes.filter_map(|node| map.endpoints.get(&node)).find(is_eligible).cloned()
+    }
+
+    /// Returns the endpoint for one live read of all `names`. Any node serves them, so the first tail node decides.
+    pub fn choose_tail_set_endpoint<'a>(&self, names: impl Iterator<Item = &'a StreamName>) -> Arc<Endpoint> {
+        let tail_endpoint = {
+            let map = self.map.read();
+            let mut endpoints = names.filter_map(|name| map.endpoints.get(&map.find_tail_node(name)?));
+            endpoints.find(|endpoint| endpoint.accepts_request(true)).cloned()
+        };
+        tail_endpoint.unwrap_or_else(|| self.choose_default_endpoint(true))
     }
 
     /// Returns whether the route map names `endpoint` as a node.
@@ -166,12 +205,12 @@ impl Routes {
     }
 
     /// Returns an available endpoint if there is one, preferably a configured one.
-    pub fn choose_default_endpoint(&self) -> Arc<Endpoint> {
+    pub fn choose_default_endpoint(&self, is_live_read: bool) -> Arc<Endpoint> {
         let (earlier, later) = self.configured_endpoints.split_at(self.default_index.load(Ordering::Relaxed));
         let map = self.map.read();
         let list_endpoints = || later.iter().chain(earlier).chain(map.endpoints.values());
         // Once all ready nodes have failed, only an unready one can provide a newer map.
-        let endpoint = list_endpoints().find(|endpoint| endpoint.is_available());
+        let endpoint = list_endpoints().find(|endpoint| endpoint.accepts_request(is_live_read));
         endpoint
             .or_else(|| list_endpoints().find(|endpoint| !endpoint.is_suspended()))
             .unwrap_or(&later[0])
@@ -246,7 +285,7 @@ impl ClientState {
 
     async fn poll_routes(self: Arc<Self>) -> Option<()> {
         let (mut request, endpoint) =
-            (Request::new(Method::GET, "/v1/routes"), self.routes.choose_default_endpoint());
+            (Request::new(Method::GET, "/v1/routes"), self.routes.choose_default_endpoint(false));
         let base_tag = self.routes.map.read().entity_tag.clone();
         if let Some(entity_tag) = &base_tag {
             request.target += &format!("?since={}", utf8_percent_encode(entity_tag, NON_ALPHANUMERIC));
@@ -278,7 +317,8 @@ impl ClientState {
             let Some(endpoint) = node.url.as_deref().and_then(|url| self.routes.resolve_url(url)) else {
                 continue;
             };
-            if endpoint.set_listed_readiness(node.is_ready || !has_ready_node) {
+            endpoint.set_draining(node.is_draining);
+            if endpoint.set_listed_readiness(node.is_ready || node.is_draining || !has_ready_node) {
                 unready_endpoints.push(endpoint.clone());
             }
             map.endpoints.insert(node.id, endpoint);
@@ -286,6 +326,7 @@ impl ClientState {
         for endpoint in &self.routes.configured_endpoints {
             if !map.endpoints.values().any(|listed| Arc::ptr_eq(listed, endpoint)) {
                 endpoint.set_listed_readiness(true);
+                endpoint.set_draining(false);
             }
         }
         *self.routes.map.write() = map;
@@ -395,6 +436,20 @@ mod change_tests {
         assert_eq!(map.leaders, [1, 2]);
         assert!(map.nodes.iter().map(|node| (node.id, node.is_ready)).eq([(1, true), (2, true), (3, false)]));
         assert!(apply_changes(2).is_none());
+    }
+
+    #[test]
+    fn replace_all_tail_nodes_with_each_change() {
+        let map: RouteMap = from_value(json!({"nodes": [], "leaders": [1], "tail_nodes": [[0, 2]]})).unwrap();
+        let name = StreamName::parse("stream").unwrap();
+        assert_eq!(map.find_tail_node(&name), Some(2));
+        let mut changes = json!({"changed_nodes": [], "changed_leaders": []});
+        assert_eq!(
+            map.apply_changes(from_value(changes.clone()).unwrap()).unwrap().find_tail_node(&name),
+            None
+        );
+        changes["tail_nodes"] = json!([[0, 3]]);
+        assert_eq!(map.apply_changes(from_value(changes).unwrap()).unwrap().find_tail_node(&name), Some(3));
     }
 
     #[test]

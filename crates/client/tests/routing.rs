@@ -25,12 +25,17 @@ enum Fault {
     Busy,
     /// It fails `/readyz`, is unready in the route map, and answers no stream request.
     Unready,
+    /// It fails `/readyz`, is draining in the route map, and answers all other requests but deletions.
+    Draining,
 }
 
 struct MockCluster {
     urls: Vec<String>,
     fault: Mutex<Fault>,
+    tail_nodes: Mutex<Vec<(usize, u32)>>,
     request_counts: Mutex<[usize; 2]>,
+    /// The responses with the status 503.
+    failed_probe_count: Mutex<usize>,
     first_paths: Mutex<[Option<String>; 2]>,
 }
 
@@ -43,7 +48,9 @@ impl MockCluster {
         let cluster = Arc::new(Self {
             urls,
             fault: Mutex::new(Fault::None),
+            tail_nodes: Mutex::default(),
             request_counts: Mutex::default(),
+            failed_probe_count: Mutex::default(),
             first_paths: Mutex::default(),
         });
         for (index, listener) in listeners.into_iter().enumerate() {
@@ -86,20 +93,33 @@ impl MockCluster {
             faults[index] = Fault::None;
         }
         let nodes = [0, 1].map(|index| {
-            json!({"id": index + 1, "url": self.urls[index], "zone": "a", "ready": faults[index] != Fault::Unready})
+            let is_draining = faults[index] == Fault::Draining;
+            let is_ready = !is_draining && faults[index] != Fault::Unready;
+            json!({"id": index + 1, "url": self.urls[index], "zone": "a", "ready": is_ready, "draining": is_draining, "peers": [2 - index]})
         });
+        if faults[index] == Fault::Draining && path != "/readyz" && method != http::Method::DELETE {
+            faults[index] = Fault::None;
+        }
         let (status, body) = match (faults[index], &path[..]) {
             (Fault::None, _) if method == http::Method::DELETE => (204, String::new()),
             (Fault::None, "/v1/routes") => {
-                (200, json!({"nodes": nodes, "leaders": [1, 2], "partition_delimiter": "/~/"}).to_string())
+                let mut map = json!({"nodes": nodes, "leaders": [1, 2], "partition_delimiter": "/~/"});
+                map["tail_nodes"] = json!(*self.tail_nodes.lock());
+                (200, map.to_string())
+            }
+            (Fault::None, "/v1/read") => {
+                let event = json!({"index": 0, "data": "YQ==", "content_type": "text/plain", "next_offset": index.to_string()});
+                (200, format!("data:{event}\n\n"))
             }
             (Fault::None, _) => (200, "data".to_owned()),
-            (Fault::Unready, "/readyz") => (503, String::new()),
+            (Fault::Unready | Fault::Draining, "/readyz") => (503, String::new()),
             _ => std::future::pending().await,
         };
+        *self.failed_probe_count.lock() += usize::from(status == 503);
         let response = http::Response::builder()
             .status(status)
-            .header("content-type", "text/plain")
+            .header("content-type", if path == "/v1/read" { "text/event-stream" } else { "text/plain" })
+            .header("stream-up-to-date", "true")
             .header("stream-next-offset", index)
             .header("stream-incarnation", 7)
             .header("stream-barrier-index", 0)
@@ -115,8 +135,12 @@ fn create_client(urls: &[String]) -> Client {
 }
 
 fn get_stream_of_second_node(client: &Client) -> Stream {
+    client.get_stream(&find_name_of_second_node())
+}
+
+fn find_name_of_second_node() -> StreamName {
     let mut names = (0..).map(|number| StreamName::parse(&format!("chat/{number}")).unwrap());
-    client.get_stream(&names.find(|name| name.get_group(2).0 == 1).unwrap())
+    names.find(|name| name.get_group(2).0 == 1).unwrap()
 }
 
 /// Returns the offsets, and so the node indexes, of the responses to an append and a concurrent tail.
@@ -196,6 +220,61 @@ async fn stay_with_leader_that_answers_while_its_probe_waits() {
     };
     let wait_for_success = async { while !has_stayed().await {} };
     timeout(TEST_TIMEOUT, wait_for_success).await.expect("the client has always left the busy leader");
+}
+
+/// Waits until a catch-up read, the long-poll after it, and a tail set go to the nodes with `expected_indexes`.
+async fn wait_until_reads_are_routed(client: &Client, expected_indexes: [u64; 3]) {
+    let stream = get_stream_of_second_node(client);
+    let find_indexes = async || {
+        let (mut reader, mut tails) = (stream.open_tail(ReadStart::Tail), client.open_tails());
+        tails.add_stream(&find_name_of_second_node(), ReadStart::Beginning);
+        let Some((_, TailEvent::Page(page))) = tails.read_event().await.unwrap() else {
+            panic!("expected a page")
+        };
+        let mut read_page = async || reader.read_page().await.unwrap().unwrap();
+        [read_page().await, read_page().await, page].map(|page| page.end.offset.0)
+    };
+    let poll_routes = async {
+        while find_indexes().await != expected_indexes {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(TEST_TIMEOUT, poll_routes).await.unwrap_or_else(|_| panic!("expected {expected_indexes:?}"));
+}
+
+#[tokio::test]
+async fn send_all_but_new_live_reads_to_a_draining_leader() {
+    let cluster = MockCluster::start().await;
+    let client = create_client(&[cluster.urls[1].clone(), cluster.urls[0].clone()]);
+    wait_until_reads_are_routed(&client, [1, 1, 1]).await;
+    *cluster.fault.lock() = Fault::Draining;
+    wait_until_reads_are_routed(&client, [1, 0, 0]).await;
+    // A request that waits causes probes, whose 503 must not suspend the node.
+    let stream = get_stream_of_second_node(&client);
+    let wait_for_probes = async {
+        while *cluster.failed_probe_count.lock() < 3 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        result = stream.delete() => panic!("the mock has answered with {result:?}"),
+        result = timeout(TEST_TIMEOUT, wait_for_probes) => result.unwrap(),
+    }
+    wait_until_routed_to_second_node(&get_stream_of_second_node(&client)).await;
+    *cluster.fault.lock() = Fault::None;
+    wait_until_reads_are_routed(&client, [1, 1, 1]).await;
+}
+
+#[tokio::test]
+async fn open_live_reads_at_the_tail_node_while_it_is_listed_and_ready() {
+    let cluster = MockCluster::start().await;
+    let client = create_client(&[cluster.urls[1].clone(), cluster.urls[0].clone()]);
+    for (tail_nodes, expected_indexes) in [(vec![(1, 1)], [1, 0, 0]), (vec![(0, 1), (1, 9)], [1, 1, 1])] {
+        *cluster.tail_nodes.lock() = tail_nodes;
+        wait_until_reads_are_routed(&client, expected_indexes).await;
+    }
+    (*cluster.tail_nodes.lock(), *cluster.fault.lock()) = (vec![(1, 2)], Fault::Draining);
+    wait_until_reads_are_routed(&client, [1, 0, 0]).await;
 }
 
 #[tokio::test]

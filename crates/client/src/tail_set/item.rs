@@ -10,6 +10,7 @@ use serde::de::IgnoredAny;
 use tailwater_types::{CloseReason, MediaType, OffsetToken, ReadStart, StreamName};
 use tokio::time::Instant;
 
+use crate::activity::ActivityTime;
 use crate::client::MAX_RESPONSE_BYTES;
 use crate::error::ClientError;
 use crate::message::parse_close_reason;
@@ -55,6 +56,7 @@ pub(super) struct Item {
     pub state: ItemState,
     /// The position after the last event that was applied.
     pub position: ReadStart,
+    pub activity_time: ActivityTime,
     media_type: Option<MediaType>,
     /// The bytes of the partial events since `position`.
     partial_data: Vec<u8>,
@@ -68,6 +70,7 @@ impl Item {
             stream,
             state: ItemState::Added,
             position,
+            activity_time: ActivityTime::now(),
             media_type: None,
             partial_data: Vec::new(),
             failures: None,
@@ -111,6 +114,7 @@ impl Item {
         let Some(next_offset) = event.next_offset else {
             self.partial_data = data;
             if !event.data.is_empty() {
+                self.activity_time = ActivityTime::now();
                 self.clear_failures();
             }
             return Ok(None);
@@ -118,6 +122,9 @@ impl Item {
         let end = OffsetToken::parse(next_offset).ok_or_else(|| reject_event("an invalid next_offset"))?;
         let is_empty = data.is_empty() || (media_type == MediaType::Json && data == b"[]");
         self.position = ReadStart::At(end);
+        if !is_empty {
+            self.activity_time = ActivityTime::now();
+        }
         if !is_empty || event.up_to_date {
             self.clear_failures();
         }

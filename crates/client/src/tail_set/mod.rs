@@ -9,6 +9,7 @@ mod response;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use http::Method;
 use tailwater_types::limits::MAX_MULTI_TAIL_COUNT;
@@ -18,7 +19,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
 use self::item::{Item, ItemEvent, ItemState};
-use self::response::{ResponseMessage, run_response};
+use self::response::{ResponseMessage, build_failure, run_response};
+use crate::activity::ActivityTime;
 use crate::batch::parse_result;
 use crate::client::Client;
 use crate::endpoint::Endpoint;
@@ -50,6 +52,8 @@ struct OpenResponse {
     names: Vec<StreamName>,
     endpoint: Arc<Endpoint>,
     task: JoinHandle<()>,
+    /// Whether an event has arrived.
+    is_connected: bool,
 }
 
 impl Drop for OpenResponse {
@@ -156,7 +160,12 @@ impl TailSet {
                         lines.split(|&byte| byte == b'\n').filter_map(|line| line.strip_prefix(b"data:"));
                     { events }.try_for_each(|event| self.handle_event(id, event))
                 }
-                ResponseMessage::Ended(failure) => self.retry_response(id, &failure),
+                ResponseMessage::Ended => {
+                    self.retry_response(id, &build_failure("the response ended"), Duration::ZERO)
+                }
+                ResponseMessage::Failed(failure) => {
+                    self.retry_response(id, &failure, self.draw_reconnect_delay(id))
+                }
                 ResponseMessage::Refused(error) => Err(error),
             };
             result.inspect_err(|_| self.end_response(id))?;
@@ -209,9 +218,11 @@ impl TailSet {
             self.items.iter_mut().filter(|(_, item)| item.state == ItemState::Ready).collect();
         for items in items.chunks_mut(MAX_MULTI_TAIL_COUNT) {
             self.last_response_id += 1;
-            let (id, endpoint) = (self.last_response_id, state.routes.choose_default_endpoint());
+            let id = self.last_response_id;
+            let endpoint = state.routes.choose_tail_set_endpoint(items.iter().map(|&(name, _)| name));
+            let activity_time = items.iter().map(|(_, item)| item.activity_time).max();
             let body: String = items.iter_mut().map(|(name, item)| item.begin_request(name, id)).collect();
-            let request = Request { body: body.into(), ..Request::new(Method::POST, &target) };
+            let request = Request { body: body.into(), activity_time, ..Request::new(Method::POST, &target) };
             let task = tokio::spawn(run_response(
                 self.client.clone(),
                 endpoint.clone(),
@@ -220,7 +231,7 @@ impl TailSet {
                 self.sender.clone(),
             ));
             let names = items.iter().map(|&(name, _)| name.clone()).collect();
-            self.responses.insert(id, OpenResponse { names, endpoint, task });
+            self.responses.insert(id, OpenResponse { names, endpoint, task, is_connected: false });
         }
         self.needs_request = false;
     }
@@ -229,7 +240,9 @@ impl TailSet {
         let reject_event =
             |cause: &dyn std::fmt::Display| ClientError::InvalidBody(format!("an event is invalid: {cause}"));
         let event: ItemEvent<'_> = serde_json::from_slice(data).map_err(|error| reject_event(&error))?;
-        let OpenResponse { names, endpoint, .. } = &self.responses[&response_id];
+        let OpenResponse { names, endpoint, is_connected, .. } =
+            self.responses.get_mut(&response_id).expect("the caller has found the response");
+        *is_connected = true;
         let name = names.get(event.index).ok_or_else(|| reject_event(&"its index names no stream"))?;
         let item = self.items.get_mut(name).filter(|item| item.state == ItemState::Requested(response_id));
         let item = item.ok_or_else(|| reject_event(&"its stream has ended"))?;
@@ -244,7 +257,7 @@ impl TailSet {
                 Ok(response) => response.build_rejection(),
                 Err(failure) => match plan_retry(&self.client, endpoint, item, &failure) {
                     Ok(time) => {
-                        self.retry_time.get_or_insert(time);
+                        self.retry_time = Some(self.retry_time.unwrap_or(time).min(time));
                         return Ok(());
                     }
                     Err(error) => error,
@@ -257,12 +270,25 @@ impl TailSet {
         Ok(())
     }
 
-    /// Delays the unfinished items of a response that has ended.
-    fn retry_response(&mut self, response_id: u64, failure: &AttemptFailure) -> Result<(), ClientError> {
+    /// A response is idle only if all its items are.
+    fn draw_reconnect_delay(&self, response_id: u64) -> Duration {
+        let items = self.items.values().filter(|item| item.state == ItemState::Requested(response_id));
+        let activity_time = items.map(|item| item.activity_time).max();
+        (activity_time.filter(|_| self.responses[&response_id].is_connected))
+            .map_or(Duration::ZERO, ActivityTime::draw_reconnect_delay)
+    }
+
+    /// Delays the unfinished items of a response that has ended, by `extra_delay` beyond their backoff.
+    fn retry_response(
+        &mut self,
+        response_id: u64,
+        failure: &AttemptFailure,
+        extra_delay: Duration,
+    ) -> Result<(), ClientError> {
         let response = self.responses.remove(&response_id).expect("the caller has found the response");
         let mut result = Ok(());
         for item in self.items.values_mut().filter(|item| item.state == ItemState::Requested(response_id)) {
-            match plan_retry(&self.client, &response.endpoint, item, failure) {
+            match plan_retry(&self.client, &response.endpoint, item, failure).map(|time| time + extra_delay) {
                 Ok(time) => self.retry_time = Some(self.retry_time.unwrap_or(time).min(time)),
                 Err(error) => result = Err(error),
             }

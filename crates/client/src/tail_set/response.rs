@@ -17,15 +17,17 @@ use crate::retry::{AttemptFailure, check_retryable_status};
 pub(super) enum ResponseMessage {
     /// One or more complete lines.
     Lines(Bytes),
-    /// The response has ended. Another one can continue its items.
-    Ended(AttemptFailure),
+    /// The node has ended the response. Another one can continue its items.
+    Ended,
+    /// The same after a failure.
+    Failed(AttemptFailure),
     /// The request is refused, and a retry would not change that.
     Refused(ClientError),
 }
 
 impl From<AttemptFailure> for ResponseMessage {
     fn from(failure: AttemptFailure) -> Self {
-        Self::Ended(failure)
+        Self::Failed(failure)
     }
 }
 
@@ -51,9 +53,7 @@ pub(super) async fn run_response(
     };
     let last_message = tokio::select! {
         biased;
-        result = receive_lines(&client, &endpoint, &request, response_id, &sender) => {
-            result.err().unwrap_or_else(|| build_failure("the response ended").into())
-        }
+        result = receive_lines(&client, &endpoint, &request, response_id, &sender) => result.err().unwrap_or(ResponseMessage::Ended),
         () = wait_for_failover => build_failure("the endpoint is silent or not ready").into(),
     };
     _ = sender.send((response_id, last_message)).await;
