@@ -51,6 +51,11 @@ impl Replica {
         Some(request_number)
     }
 
+    /// Returns the number of the next request, which any read that has begun may use.
+    pub fn get_next_request_number(&self) -> u64 {
+        self.read_index_state.last_request_number + 1
+    }
+
     /// Returns the index that a read with `request_number` must apply, once the leader has answered.
     pub fn find_read_index(&self, request_number: u64) -> Option<LogIndex> {
         let (answered_number, index) = self.read_index_state.last_response;
@@ -74,7 +79,7 @@ impl Replica {
         run_id: RunId,
         request_number: u64,
         generation: Option<Generation>,
-        notice_index: LogIndex,
+        demand: FollowerDemand,
     ) {
         let is_leader_counted = self.counts_toward_quorum();
         let Role::Leader(leader) = &mut self.role else { return };
@@ -84,7 +89,9 @@ impl Replica {
         let is_counted =
             generation.is_some() && generation == follower.generation && follower.verification.is_none();
         let index = self.commit_index.max(leader.first_index);
-        follower.notice_index = follower.notice_index.max(notice_index).max(index);
+        // The response announces the current commit.
+        follower.notice_index = follower.notice_index.max(demand.notice_index).max(leader.first_index);
+        follower.has_subscribers = demand.has_subscribers;
         // The node's first request stays. Otherwise a series of requests could replace each one before its round ends.
         let mut request_count = 0;
         leader.pending_read_indexes.retain(|request| {

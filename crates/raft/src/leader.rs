@@ -38,6 +38,8 @@ pub(crate) struct Follower {
     pub(crate) generation: Option<Generation>,
     /// The follower gets a [`RaftBody::CommitNotice`] for each commit, until this index is committed.
     pub(crate) notice_index: LogIndex,
+    /// From its latest request for a read index.
+    pub(crate) has_subscribers: bool,
 }
 
 /// A follower's progress, as its leader sees it.
@@ -164,6 +166,7 @@ impl Replica {
                     verification: None,
                     generation: None,
                     notice_index: LogIndex::ZERO,
+                    has_subscribers: false,
                 });
             }
         }
@@ -232,14 +235,18 @@ impl Replica {
             while must_send || follower.next_index <= log.get_last().index {
                 let index = follower.next_index - 1;
                 let is_catch_up = index < leader.offered_index;
+                // A follower would drop its subscribers if a short stall were followed by a slow catch-up.
+                let is_paced = is_catch_up
+                    && !(follower.has_subscribers
+                        && log.estimate_bytes_after(index) <= environment.get_max_append_bytes());
                 // Measuring reads many entries, which a follower that is down or at its limit would cost in every call.
                 let is_blocked = is_catch_up
                     && !follower.is_probing
-                    && !environment.reserve_send_bytes(follower.node, 0, true);
+                    && !environment.reserve_send_bytes(follower.node, 0, is_paced);
                 let max_bytes = if is_blocked { 0 } else { environment.get_max_append_bytes() };
                 let (mut entry_count, byte_count) = follower.measure_next_append(log, max_bytes);
                 if entry_count > 0
-                    && (is_blocked || !environment.reserve_send_bytes(follower.node, byte_count, is_catch_up))
+                    && (is_blocked || !environment.reserve_send_bytes(follower.node, byte_count, is_paced))
                 {
                     (entry_count, is_held_back) = (0, true);
                 }

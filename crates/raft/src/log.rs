@@ -63,6 +63,11 @@ impl Log {
         self.byte_count
     }
 
+    /// Estimates the memory of the entries after `index`, from the mean size of an entry.
+    pub(crate) fn estimate_bytes_after(&self, index: LogIndex) -> usize {
+        self.byte_count / self.entries.len().max(1) * self.last.index.saturating_distance_from(index) as usize
+    }
+
     /// Returns the entry at `index`, if it is retained.
     pub fn get_entry(&self, index: LogIndex) -> Option<&Entry> {
         self.entries.get(index.checked_distance_from(self.base.index + 1)? as usize)

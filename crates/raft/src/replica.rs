@@ -35,7 +35,7 @@ pub trait Environment {
     fn is_leader_alive(&self) -> bool;
 
     /// Returns whether `byte_count` bytes of entries may be sent to `node` now. `is_catch_up` is
-    /// true for entries that earlier calls could not send.
+    /// true for entries that earlier calls could not send, unless they are few and the follower has subscribers.
     fn reserve_send_bytes(&mut self, node: NodeId, byte_count: usize, is_catch_up: bool) -> bool;
 
     /// Returns whether the owner suspects that the replica with `hard_state` is outdated. If so, an unverified
@@ -270,7 +270,7 @@ impl Replica {
             }
             RaftBody::Removed { index } => self.handle_removed(index),
             RaftBody::ReadIndexRequest { run_id, request_number, generation, demand } if is_current => {
-                self.handle_read_index_request(from, run_id, request_number, generation, demand.notice_index);
+                self.handle_read_index_request(from, run_id, request_number, generation, demand);
             }
             // Request numbers start again in each run, and in each epoch.
             RaftBody::ReadIndexResponse { run_id, request_number, index, committed, .. }

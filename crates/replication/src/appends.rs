@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use tailwater_raft::{Environment, get_entry_bytes, is_voter};
-use tailwater_types::{BorrowedAppend, GroupId, LogIndex, NodeId, Outbox, RaftMessage};
+use tailwater_types::{BorrowedAppend, GroupId, GroupTime, LogIndex, NodeId, Outbox, RaftMessage};
 
 use crate::group::{Context, Group, ReplicaEnvironment};
 
@@ -12,6 +12,8 @@ const MAX_SAMPLED_APPEND_BYTES: usize = 64 << 10;
 struct AppendEnvironment<'a, 'b, O> {
     inner: &'a mut ReplicaEnvironment<'b>,
     group: GroupId,
+    /// Set only if a follower waits for a read index.
+    time: GroupTime,
     outbox: &'a mut O,
     /// The destination and the last index of each small append of uncommitted entries.
     samples: &'a mut SmallVec<[(NodeId, LogIndex); 4]>,
@@ -46,6 +48,10 @@ impl<O: Outbox> Environment for AppendEnvironment<'_, '_, O> {
         self.inner.reserve_send_bytes(node, byte_count, is_catch_up)
     }
 
+    fn get_group_time(&self) -> GroupTime {
+        self.time
+    }
+
     fn get_max_append_bytes(&self) -> usize {
         self.inner.get_max_append_bytes()
     }
@@ -56,9 +62,21 @@ impl Group {
     #[inline]
     pub(crate) fn send_appends(&mut self, context: &mut Context, outbox: &mut impl Outbox) -> bool {
         let (group, mut samples, mut is_corrupt) = (self.id, SmallVec::new(), false);
+        let time = if self.replica.has_read_index_requests() {
+            self.read_time(context)
+        } else {
+            GroupTime::default()
+        };
         let is_held_back = self.call_replica(context, |replica, inner| {
             let (samples, is_corrupt) = (&mut samples, &mut is_corrupt);
-            replica.replicate_entries(&mut AppendEnvironment { inner, group, outbox, samples, is_corrupt })
+            replica.replicate_entries(&mut AppendEnvironment {
+                inner,
+                group,
+                time,
+                outbox,
+                samples,
+                is_corrupt,
+            })
         });
         if is_corrupt {
             self.report_corrupt_entry(context);

@@ -100,12 +100,13 @@ impl Group {
             && self.apply.lags_since_start.unwrap_or(context.now < crate::config::GROUP_TIMEOUT)
     }
 
-    /// No request waits for a follower's state, so it applies in batches, at the latest on the leader's
+    /// While no reader waits for a follower's state, it applies in batches, at the latest on the leader's
     /// next heartbeat. A batch takes each stream's CPU cache misses once instead of for every append.
     pub(crate) fn can_defer_apply(&self) -> bool {
         self.apply.is_receiving_entries
             && !self.replica.is_leader()
             && self.replica.get_log().get_byte_count() < FOLLOWER_BATCH_BYTES
+            && !self.has_waiting_readers()
     }
 
     /// Applies up to `max_entry_count` entries. Returns true if it stopped only because of that limit, or if the group
@@ -198,18 +199,22 @@ impl Group {
     /// Applies a batch of appends through `end_index`, if nobody waits for their results. Returns whether it applied any.
     #[inline]
     fn replay_appends(&mut self, end_index: LogIndex, context: &mut Context) -> bool {
-        if !self.leader.proposals.is_empty() || !self.leader.subscriptions.is_empty() {
+        if !self.leader.proposals.is_empty() {
             return false;
         }
         let first_index = self.apply.applied_index + 1;
         let entries = self.replica.get_log().iter_from(first_index);
-        let encoded_records =
-            entries.take((end_index - self.apply.applied_index) as usize).map_while(|entry| {
-                match &entry.payload {
-                    Payload::Command(encoded_record, _) => Some(&encoded_record[..]),
-                    _ => None,
-                }
-            });
+        // Replay produces no events.
+        let replayable_count = (entries.clone().take((end_index - self.apply.applied_index) as usize))
+            .take_while(|entry| !self.subscriptions.may_concern(entry))
+            .count();
+        if replayable_count == 0 {
+            return false;
+        }
+        let encoded_records = entries.take(replayable_count).map_while(|entry| match &entry.payload {
+            Payload::Command(encoded_record, _) => Some(&encoded_record[..]),
+            _ => None,
+        });
         let entry_count = context.machines.replay_appends(self.id, first_index, encoded_records) as u64;
         self.note_applied_entries(entry_count, context);
         entry_count > 0
@@ -267,7 +272,9 @@ impl Group {
                 match decode_supported_record(encoded_record, context) {
                     Ok(record) => {
                         let applied = context.machines.apply_record(self.id, position, &record)?;
-                        self.publish_event(applied, context);
+                        if self.publish_event(applied, context) {
+                            self.end_tails_of_lost_streams(&record.command, context);
+                        }
                     }
                     Err(error) => {
                         tracing::error!(group = %self.id, %index, %error, "the replica stops at a committed entry");
@@ -329,7 +336,7 @@ impl Group {
     #[inline]
     fn publish_event<T>(&mut self, applied: Applied<T>, context: &mut Context) -> T {
         if let Some((stream_id, event)) = applied.event {
-            self.leader.subscriptions.push_event(self.id, stream_id, event, context);
+            self.subscriptions.push_event(self.id, stream_id, event, context);
         }
         applied.result
     }

@@ -22,6 +22,7 @@ use crate::proposals::ProposedWrite;
 use crate::queries::PendingQuery;
 use crate::reads::PendingRead;
 use crate::stored_requests::{CancellationGuard, Charge, JobKey, Pool, Work};
+use crate::subscriptions::DropCause;
 use crate::{Cancellation, Job, Shard, ShardConfig, StoredJobId, StoredReadFailure};
 
 /// Charged for each request in addition to its parts with a variable length.
@@ -264,9 +265,8 @@ impl Group {
     /// All routers therefore subscribe again, which ends the tails of those streams.
     pub(crate) fn end_tails_of_lost_streams(&mut self, command: &Command, context: &mut Context) {
         if matches!(command, Command::Archive(command) if matches!(**command, ArchiveCommand::CommitRunAfterLoss(_)))
-            && !self.leader.subscriptions.drop_matching(self.id, |_| true, context).is_empty()
         {
-            self.record_unknown_tails(context);
+            self.drop_subscriptions(DropCause::State, context);
         }
     }
 

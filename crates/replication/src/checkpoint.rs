@@ -8,6 +8,7 @@ use crate::group::{Context, Group};
 use crate::leadership::Timers;
 use crate::recovery::RaftState;
 use crate::state_check::StateCheck;
+use crate::subscriptions::DropCause;
 use crate::{Job, Shard};
 
 /// What a checkpoint does with a group's rows and fragments.
@@ -129,6 +130,7 @@ impl Group {
     }
 
     fn begin_replacement(&mut self, replacement: Replacement, context: &mut Context) {
+        self.stop_serving_readers(DropCause::State, context);
         self.apply.note_replacement(self.replica.get_commit_index());
         self.state_check = StateCheck::default();
         self.checkpoint.replacement = Some(Box::new(replacement));

@@ -11,6 +11,7 @@ use tailwater_types::{
 
 use crate::group::{Context, Group};
 use crate::state_check::StateCheck;
+use crate::subscriptions::DropCause;
 use crate::{RecoveredGroup, Shard};
 
 /// An [`UncommittedPage`] ends with the entry that takes it to this size.
@@ -204,6 +205,8 @@ impl Shard {
             Command::ReserveStreamIds(start_id),
         ]
         .map(|command| LogRecord { time: GroupTime::default(), command }.encode());
+        // The epoch can give a stream another ID, without an event.
+        group.stop_serving_readers(DropCause::State, context);
         group.call_replica(context, |replica, _| replica.force_recovery(epoch, kept_index, &commands));
         if group.is_diverged() {
             // The other replicas copy it, so this state is now the group's.

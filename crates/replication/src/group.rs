@@ -19,6 +19,7 @@ use crate::catch_up_budget::{CatchUpBudget, LaggingWrites};
 use crate::checkpoint::CheckpointState;
 use crate::delay_watermarks::DelayWatermarks;
 use crate::directory::DirectoryDependents;
+use crate::follower::FollowerState;
 use crate::health::FailureDetector;
 use crate::leader_clock::PostponementBudget;
 use crate::leader_state::LeaderState;
@@ -37,7 +38,7 @@ use crate::shard::FlushState;
 use crate::snapshot_fetch::SnapshotFetch;
 use crate::state_check::StateCheck;
 use crate::stored_requests::StoredRequests;
-use crate::subscriptions::SubscriberCounts;
+use crate::subscriptions::{SubscriberCounts, Subscriptions};
 use crate::successor::TransferBudget;
 use crate::target::Target;
 use crate::wall_clocks::WallClocks;
@@ -49,6 +50,8 @@ pub(crate) struct Context {
     pub(crate) config: ShardConfig,
     pub(crate) condition: NodeCondition,
     pub(crate) now: Duration,
+    /// Advances with each tick, but omits most of a pause of this worker.
+    pub(crate) running_time: Duration,
     pub(crate) random: SmallRng,
     pub(crate) machines: StateMachines,
     pub(crate) health: FailureDetector,
@@ -80,6 +83,7 @@ impl Context {
         Self {
             condition: NodeCondition::default(),
             now,
+            running_time: Duration::ZERO,
             random: SmallRng::seed_from_u64(config.seed),
             machines: StateMachines::new(MachineConfig { cache_budget_bytes: config.row_cache_bytes })
                 .with_receipt_cache(config.receipt_cache_bytes)
@@ -177,6 +181,8 @@ pub(crate) struct Group {
     pub(crate) checkpoint: CheckpointState,
     pub(crate) flush: FlushState,
     pub(crate) leader: LeaderState,
+    pub(crate) follower: Option<Box<FollowerState>>,
+    pub(crate) subscriptions: Subscriptions,
     pub(crate) timers: Timers,
     pub(crate) target: Target,
     pub(crate) log_share: LogShare,
@@ -198,6 +204,8 @@ impl Group {
             checkpoint: CheckpointState::new(applied_index),
             flush: FlushState::default(),
             leader: LeaderState::default(),
+            follower: None,
+            subscriptions: Subscriptions::default(),
             timers: Timers::new(now),
             target: Target::default(),
             log_share: LogShare::default(),

@@ -32,9 +32,11 @@ impl Group {
         );
         assert!(
             led_term.is_some() || !self.leader.has_clients(),
-            "group {id}: a follower has requests or subscriptions"
+            "group {id}: a follower has a leader's requests or TTL holds"
         );
         assert!(led_term.is_none() || !self.is_frozen(), "group {id}: a leader is frozen");
+        self.assert_follower_invariants();
+        self.subscriptions.assert_invariants();
         self.leader.proposals.assert_invariants();
         for index in self.leader.proposals.iter().map(|proposal| proposal.index) {
             assert!(

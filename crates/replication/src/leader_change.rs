@@ -1,6 +1,6 @@
 //! Carries requests across a change of the leader, so that none waits for a router's search.
 //!
-//! The former leader holds writes during its transfer, and a candidate holds all requests until its election ends. Holding
+//! The former leader holds writes during its transfer, and a candidate holds all requests for a leader until its election ends. Holding
 //! only delays a request, as the network could. See `journal/leadership-moves.md`.
 
 use std::collections::BTreeMap;
@@ -72,7 +72,11 @@ impl Shard {
     /// Returns whether `request` must wait for a change of the leader of `group`, or behind requests that do.
     #[inline]
     pub(crate) fn must_hold_request(&self, group: &Group, request: &Request) -> bool {
-        let is_served = group.replica.is_leader() && !matches!(request, Request::Write(_));
+        let is_served = match request {
+            Request::Write(_) => false,
+            Request::Read(_) | Request::Query(_) => group.replica.is_leader(),
+            Request::ReplicaRead(_) => true,
+        };
         !is_served && (group.is_changing_leader() || self.held_requests.groups.contains_key(&group.id))
     }
 

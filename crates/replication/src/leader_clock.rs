@@ -453,7 +453,7 @@ impl Group {
         }
         clock.record_check(result, has_silent_voter, log.get_membership(), context);
         let time = clock.read_time(now);
-        self.leader.subscriptions.ttl_holds.remove_ended_holds(time, applied_index);
+        self.leader.ttl_holds.remove_ended_holds(time, applied_index);
         let has_short_timers = context.machines.get_header(self.id).has_short_timers();
         let min_interval_ms =
             if has_short_timers { 0 } else { context.condition.retention_ms / SAVES_PER_RETENTION };

@@ -11,10 +11,10 @@ use crate::proposals::ProposalQueue;
 use crate::queries::QueryQueue;
 use crate::reads::ReadQueue;
 use crate::state_check::Comparison;
-use crate::subscriptions::Subscriptions;
+use crate::subscriptions::{DropCause, TtlHolds};
 use crate::target::CommitHistory;
 
-/// Invariant: all requests and subscriptions were accepted in `term`.
+/// Invariant: all requests were accepted in `term`.
 #[derive(Default)]
 pub(crate) struct LeaderState {
     term: Option<Term>,
@@ -24,7 +24,7 @@ pub(crate) struct LeaderState {
     pub(crate) parked_writes: ParkedWrites,
     pub(crate) reads: ReadQueue,
     pub(crate) queries: QueryQueue,
-    pub(crate) subscriptions: Subscriptions,
+    pub(crate) ttl_holds: Box<TtlHolds>,
     /// The term and version of the last activation that this replica has proposed.
     pub(crate) last_activation: (Option<Term>, ClusterVersion),
     /// The term and index of the last eviction that this replica has proposed.
@@ -42,7 +42,7 @@ impl LeaderState {
             && self.parked_writes.is_empty()
             && self.reads.is_empty()
             && self.queries.is_empty()
-            && self.subscriptions.is_empty())
+            && self.ttl_holds.is_empty())
     }
 }
 
@@ -70,18 +70,22 @@ impl Group {
 
     #[cold]
     fn change_led_term(&mut self, term: Option<Term>, context: &mut Context) {
+        let mut reads = self.end_follower_state();
         if std::mem::replace(&mut self.leader.term, term).is_some() {
             self.fail_writes(context);
-            self.fail_reads(context);
+            reads = std::mem::take(&mut self.leader.reads);
             self.fail_queries(context);
-            for node in self.leader.subscriptions.drop_all(self.id, context) {
-                self.send_leader_hint(node, context);
+            *self.leader.ttl_holds = TtlHolds::default();
+            if !context.allows_replica_reads() {
+                self.drop_subscriptions(DropCause::LeaderChange, context);
             }
         }
-        if term.is_some() {
-            self.record_unknown_tails(context);
+        match term {
+            Some(_) => self.record_unknown_tails(context),
+            None => self.keep_subscribers_as_follower(context),
         }
         (self.leader.catch_up, self.leader.commit_history, self.leader.comparison) = (None, None, None);
         self.handle_role_change(context);
+        reads.into_reads().for_each(|read| self.queue_read(read, context));
     }
 }

@@ -94,7 +94,7 @@ impl Group {
             return now;
         }
         let parked_deadline = self.leader.parked_writes.get_first_deadline();
-        [self.timers.transfer_deadline, parked_deadline]
+        [self.timers.transfer_deadline, parked_deadline, self.find_follower_wakeup_time(now)]
             .into_iter()
             .flatten()
             .fold(self.timers.deadline, Duration::min)
@@ -124,6 +124,7 @@ impl Group {
         if matches!(message.body, RaftBody::VoteRequest { .. }) && !self.prepare_vote(context) {
             return;
         }
+        let mut new_response = None;
         match &mut message.body {
             RaftBody::StateCheck(message) => return self.handle_state_check(from, *message, context),
             RaftBody::Repaired => return self.handle_peer_repair(from),
@@ -149,6 +150,7 @@ impl Group {
                     entries.clear();
                 }
                 entries.truncate(context.admit_entries(entries, &mut self.flush));
+                self.await_subscribed_entries(previous.index, entries);
                 self.apply.note_append(!entries.is_empty(), *commit_index);
                 self.timers = Timers { deadline: now + GROUP_TIMEOUT, ..Timers::new(now) };
             }
@@ -160,6 +162,22 @@ impl Group {
                     && *rejected_index <= self.replica.get_log().get_base().index =>
             {
                 self.note_lagging_follower(from, *index, context);
+            }
+            // The leader would refuse the same read.
+            RaftBody::ReadIndexRequest { .. }
+                if context.condition.awaits_permit || context.condition.is_cluster_superseded =>
+            {
+                return;
+            }
+            RaftBody::ReadIndexRequest { demand, .. }
+                if demand.has_subscribers && self.replica.is_leader() =>
+            {
+                self.record_follower_tails(now);
+            }
+            &mut RaftBody::ReadIndexResponse { request_number, time, .. }
+                if self.replica.find_read_index(request_number).is_none() =>
+            {
+                new_response = Some((request_number, time));
             }
             RaftBody::Resign if is_current => self.timers.set_deadline(now, true),
             RaftBody::Campaign
@@ -185,6 +203,11 @@ impl Group {
         self.call_replica(context, |replica, environment| {
             replica.receive_message(from, message, environment)
         });
+        if let Some((request_number, time)) = new_response
+            && let Some(index) = self.replica.find_read_index(request_number)
+        {
+            self.handle_read_index(request_number, index, time);
+        }
         if is_current_append {
             self.update_initial_lag();
             self.release_from_directory_check(context);

@@ -25,6 +25,7 @@ mod config;
 mod delay_watermarks;
 mod directory;
 mod epoch_gate;
+mod follower;
 mod forced;
 mod group;
 mod group_table;
@@ -84,7 +85,7 @@ pub use recovery::{
 };
 pub use repair::REPAIR_INTERVAL;
 pub use shard::Shard;
-pub use status::{GroupStatus, LedGroup, ShardStats};
+pub use status::{DroppedSubscriptionCounts, GroupStatus, LedGroup, RedirectedReadCounts, ShardStats};
 pub use stored_requests::{Cancellation, StoredJobId};
 pub use successor::MAX_LEADER_RETURN_DELAY;
 pub use wal::WalSink;

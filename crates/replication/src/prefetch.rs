@@ -87,7 +87,7 @@ impl Shard {
         let commands =
             proposals.iter().filter_map(|&(id, proposal)| Some((id, proposal.content.get_stream_command()?)));
         self.context.machines.prefetch_buffers(&commands.collect::<Batch<_>>(), |id, stream_id| {
-            self.groups.get(id).inspect(|group| group.leader.subscriptions.prefetch_stream(stream_id));
+            self.groups.get(id).inspect(|group| group.subscriptions.prefetch_stream(stream_id));
         });
     }
 }

@@ -359,7 +359,7 @@ impl Shard {
                 if let Answer::Report(Some(report)) = &mut answer {
                     (report.group, report.leader) = (group.id, context.config.node_id);
                     report.voters = group.replica.get_log().get_membership().voters.clone();
-                    report.subscribers = group.leader.subscriptions.list_subscribers(report.info.stream_id);
+                    report.subscribers = group.subscriptions.list_subscribers(report.info.stream_id);
                 }
                 Reply::Answer(Box::new(answer))
             }

@@ -1,4 +1,4 @@
-//! Linearizable reads: each waits for a quorum round that began after it arrived.
+//! Linearizable reads. On a leader, each waits for a quorum round that began after it arrived. See also [`crate::follower`].
 
 use std::collections::VecDeque;
 use std::ops::Deref;
@@ -13,11 +13,12 @@ use tailwater_types::{
 };
 
 use crate::archive_lookups::{LookupRequest, SharedLookup};
+use crate::follower::Redirection;
 use crate::group::{Context, Group};
 use crate::output::Requester;
 use crate::page_window::MIN_PAGE_BYTES;
 use crate::stored_requests::{Charge, Pool, Work};
-use crate::subscriptions::HoldOutcome;
+use crate::subscriptions::{HoldOutcome, needs_ttl_hold};
 use crate::{Cancellation, Job, ReadTicket, Shard, StoredReadFailure, TICK_INTERVAL};
 
 const MAX_PENDING_READ_COUNT: usize = 16_384;
@@ -32,6 +33,8 @@ const SUFFIX_BUDGET_DIVISOR: usize = 4;
 pub(crate) struct PendingRead {
     pub(crate) requester: Requester,
     request: ReadRequest,
+    /// Whether a follower may serve it. That ends once it relies on a proposal, which a step-down can lose.
+    is_replica_read: bool,
     /// Whether the read renews a tail.
     holds_ttl: bool,
     /// The incarnation whose TTL hold is applied by `index`.
@@ -39,18 +42,25 @@ pub(crate) struct PendingRead {
     /// What the row archive has for a name without a local row.
     lookup: Option<Arc<SharedLookup>>,
     pub(crate) request_context: RequestContext,
-    /// The round that confirms leadership.
+    /// The round that confirms leadership, or on a follower the number of the request for `index`.
     round: u64,
-    /// The index that must be applied.
+    /// The index that must be applied. On a follower, it is the maximum until the response arrives.
     index: LogIndex,
     replan_count: u32,
     /// The value of [`crate::health::FailureDetector::get_link_reset_count`] when the read arrived.
     link_reset_count: u64,
     not_before: Duration,
+    /// When a follower redirects the read.
+    redirection_time: Duration,
     pub(crate) deadline: Duration,
 }
 
 impl PendingRead {
+    /// Returns the read as a follower queues it.
+    pub(crate) fn await_request(self, request_number: u64, redirection_time: Duration) -> Self {
+        Self { round: request_number, index: LogIndex::MAX, redirection_time, ..self }
+    }
+
     /// Returns the resulting limit.
     pub(crate) fn limit_page_bytes(&mut self, max_bytes: u32) -> u32 {
         self.request.max_bytes = self.request.max_bytes.min(max_bytes);
@@ -65,6 +75,54 @@ pub(crate) struct ReadQueue(VecDeque<(PendingRead, Option<Reservation>)>);
 impl ReadQueue {
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub(crate) fn into_reads(self) -> impl Iterator<Item = PendingRead> {
+        self.0.into_iter().map(|(read, _)| read)
+    }
+
+    /// Returns the argument of [`Self::push_read`], or else refuses `read`.
+    pub(crate) fn reserve_slot(
+        &self,
+        read: &PendingRead,
+        context: &mut Context,
+    ) -> Option<Option<Reservation>> {
+        let byte_count = size_of::<PendingRead>() + read.request.name.as_str().len();
+        let memory = match self.0.len() {
+            MAX_PENDING_READ_COUNT.. => Err(Unavailability::Overloaded),
+            read_count => context.query_limits.reserve_queue_memory(read_count, byte_count),
+        };
+        memory.map_err(|refusal| context.send_reply(read.requester, Reply::Refused(refusal))).ok()
+    }
+
+    pub(crate) fn push_read(&mut self, read: PendingRead, memory: Option<Reservation>) {
+        self.0.push_back((read, memory));
+    }
+
+    /// Gives `index` to a follower's reads that wait for `request_number` or an earlier one. Returns whether there were any.
+    pub(crate) fn assign_index(&mut self, request_number: u64, index: LogIndex) -> bool {
+        let reads = self.0.iter_mut().map(|(read, _)| read).take_while(|read| read.round <= request_number);
+        reads.filter(|read| read.index == LogIndex::MAX).map(|read| read.index = index).count() > 0
+    }
+
+    pub(crate) fn has_subscribing_read(&self) -> bool {
+        self.0.iter().any(|(read, _)| read.request.subscribes)
+    }
+
+    /// Passes each of the first reads for which `is_due` holds to `serve`. Those that it returns keep their order.
+    fn serve_prefix(
+        &mut self,
+        is_due: impl Fn(&PendingRead) -> bool,
+        mut serve: impl FnMut(PendingRead) -> Option<PendingRead>,
+    ) {
+        let mut waiting_reads = Vec::new();
+        while let Some((read, memory)) = self.0.pop_front_if(|(read, _)| is_due(read)) {
+            waiting_reads.extend(serve(read).map(|read| (read, memory)));
+        }
+        waiting_reads.into_iter().rev().for_each(|read| self.0.push_front(read));
+        if self.0.is_empty() {
+            self.0.shrink_to(4);
+        }
     }
 
     /// Returns whether the first read waits for a time instead of an event.
@@ -87,11 +145,13 @@ impl Group {
         &mut self,
         requester: Requester,
         request: ReadRequest,
+        is_replica_read: bool,
         request_context: RequestContext,
         context: &mut Context,
     ) {
         let read = PendingRead {
             requester,
+            is_replica_read,
             holds_ttl: request.subscribes && request.renews_ttl,
             held_stream_id: None,
             lookup: None,
@@ -102,6 +162,7 @@ impl Group {
             replan_count: 0,
             link_reset_count: context.health.get_link_reset_count(),
             not_before: Duration::ZERO,
+            redirection_time: Duration::MAX,
             deadline: context.now + request_context.get_remaining_time(),
         };
         self.queue_read(read, context);
@@ -116,46 +177,64 @@ impl Group {
         self.queue_read(PendingRead { lookup: Some(lookup), ..read }, context);
     }
 
-    fn queue_read(&mut self, read: PendingRead, context: &mut Context) {
-        if self.leader.reads.0.len() >= MAX_PENDING_READ_COUNT {
-            return context.send_reply(read.requester, Reply::Refused(Unavailability::Overloaded));
+    /// Makes `read` wait for a new read index, whatever it has waited for before.
+    pub(crate) fn queue_read(&mut self, read: PendingRead, context: &mut Context) {
+        if !self.replica.is_leader() {
+            return match read.is_replica_read {
+                true => self.queue_follower_read(read, context),
+                false => context.send_reply(read.requester, self.build_not_leader_reply()),
+            };
         }
-        let byte_count = size_of::<PendingRead>() + read.request.name.as_str().len();
-        let memory = match context.query_limits.reserve_queue_memory(self.leader.reads.0.len(), byte_count) {
-            Ok(memory) => memory,
-            Err(refusal) => return context.send_reply(read.requester, Reply::Refused(refusal)),
-        };
-        match self.replica.request_read() {
-            Some((round, index)) => {
-                self.leader.reads.0.push_back((PendingRead { round, index, ..read }, memory))
-            }
-            None => context.send_reply(read.requester, self.build_not_leader_reply()),
+        if let Some(memory) = self.leader.reads.reserve_slot(&read, context) {
+            let (round, index) = self.replica.request_read().expect("the replica leads");
+            self.leader.reads.push_read(PendingRead { round, index, ..read }, memory);
         }
     }
 
-    /// Serves the reads whose round is confirmed and whose index is applied.
+    /// Serves a leader's reads whose round is confirmed and whose index is applied.
     pub(crate) fn serve_reads(&mut self, context: &mut Context) {
-        if self.leader.reads.0.is_empty() {
+        if self.leader.reads.is_empty() {
             return;
         }
-        let confirmed_round = self.replica.get_confirmed_round();
-        // Rounds ascend, so the confirmed reads are a prefix. Those that must wait return to the front.
-        let mut waiting_reads = Vec::new();
-        while let Some((read, memory)) =
-            self.leader.reads.0.pop_front_if(|(read, _)| read.round <= confirmed_round)
-        {
-            let is_due = read.index <= self.get_applied_index() && read.not_before <= context.now;
-            let read = if is_due { self.serve_read(read, context) } else { Some(read) };
-            waiting_reads.extend(read.map(|read| (read, memory)));
+        let (confirmed_round, mut reads) =
+            (self.replica.get_confirmed_round(), std::mem::take(&mut self.leader.reads));
+        reads.serve_prefix(|read| read.round <= confirmed_round, |read| self.serve_read(read, None, context));
+        self.leader.reads = reads;
+    }
+
+    /// Serves a follower's `reads` whose index is applied at the leader's `time`, and redirects those that have timed out.
+    /// Without a time, it redirects all.
+    pub(crate) fn serve_follower_reads(
+        &mut self,
+        reads: &mut ReadQueue,
+        time: Option<GroupTime>,
+        context: &mut Context,
+    ) {
+        let (now, applied_index) = (context.now, self.get_applied_index());
+        if time.is_some() {
+            reads.serve_prefix(
+                |read| read.index <= applied_index,
+                |read| self.serve_read(read, time, context),
+            );
         }
-        waiting_reads.into_iter().rev().for_each(|read| self.leader.reads.0.push_front(read));
-        if self.leader.reads.0.is_empty() {
-            self.leader.reads.0.shrink_to(4);
+        let redirection = if time.is_some() { Redirection::Timeout } else { Redirection::Replica };
+        while let Some((read, _)) =
+            reads.0.pop_front_if(|(read, _)| time.is_none() || read.redirection_time <= now)
+        {
+            context.redirect_read(read.requester, redirection);
         }
     }
 
-    /// Returns the read if it must wait for a row or for a command.
-    fn serve_read(&mut self, mut read: PendingRead, context: &mut Context) -> Option<PendingRead> {
+    /// Returns the read if it must wait for its index, for a row or for a command. A follower passes its leader's time.
+    fn serve_read(
+        &mut self,
+        mut read: PendingRead,
+        follower_time: Option<GroupTime>,
+        context: &mut Context,
+    ) -> Option<PendingRead> {
+        if read.index > self.get_applied_index() || read.not_before > context.now {
+            return Some(read);
+        }
         if context.stored_requests.take_cancellation(read.requester) {
             return None;
         }
@@ -173,8 +252,19 @@ impl Group {
         if let Some(index) = self.leader.proposals.find_revival(&read.request.name) {
             return Some(PendingRead { index, ..read });
         }
-        let (time, lookup) = (self.read_time(context), read.lookup.as_deref().map(Deref::deref));
+        let time = follower_time.unwrap_or_else(|| self.read_time(context));
+        let lookup = read.lookup.as_deref().map(Deref::deref);
         let plan = context.machines.plan_read_after_lookup(self.id, &read.request, lookup, time);
+        if follower_time.is_some() {
+            let find_hold = || context.machines.find_ttl_hold(self.id, &read.request.name);
+            if matches!(plan, Ok(ReadPlan::Propose(_) | ReadPlan::NeedsArchive))
+                || (read.holds_ttl && find_hold().is_some_and(needs_ttl_hold))
+            {
+                context.redirect_read(read.requester, Redirection::Request);
+                return None;
+            }
+            return self.execute_plan(read, plan, time, context);
+        }
         if (read.holds_ttl || matches!(plan, Ok(ReadPlan::Propose(_))))
             && let Some(index) = self.find_blocking_index(&read.request.name, context)
         {
@@ -189,6 +279,7 @@ impl Group {
             && let Some(hold) = context.machines.find_ttl_hold(self.id, &read.request.name)
             && read.held_stream_id.replace(hold.stream_id) != Some(hold.stream_id)
         {
+            read.is_replica_read = false;
             let now = time.get_timer_bounds().get_latest();
             match self.hold_ttl(&read.request.name, hold, read.requester, now, context) {
                 HoldOutcome::Covered(index) if index <= self.get_applied_index() => {}
@@ -203,10 +294,22 @@ impl Group {
                 }
             }
         }
+        self.execute_plan(read, plan, time, context)
+    }
+
+    /// Returns the read if it must wait for a row or for a command.
+    fn execute_plan(
+        &mut self,
+        mut read: PendingRead,
+        plan: Result<ReadPlan, RowMiss>,
+        time: GroupTime,
+        context: &mut Context,
+    ) -> Option<PendingRead> {
         match plan {
             Err(RowMiss) => return Some(read),
             Ok(ReadPlan::Propose(command)) => match self.acquire_permit(context) {
                 Some(permit) => {
+                    read.is_replica_read = false;
                     // One renewal is enough, however long its commit takes.
                     read.request.renews_ttl &= !matches!(command, Command::Renew { .. });
                     return Some(PendingRead { index: permit.propose_command(command, context), ..read });
@@ -223,9 +326,9 @@ impl Group {
                 if let Ok(page) = &result {
                     self.subscribe_reader(&read, page.info.stream_id, context);
                     self.push_missed_bytes(&read, page.info.tail_offset, time, context);
-                    context.page_windows.record_page(node, page.data.len());
+                    context.page_windows.record_page(read.requester.node, page.data.len());
                 }
-                context.stats.read_count += 1;
+                self.count_served_read(context);
                 context.send_reply(read.requester, Reply::Read(result));
             }
             Ok(ReadPlan::Stored(stored)) => self.start_stored_read(read, stored, context),
@@ -242,6 +345,11 @@ impl Group {
             }
         }
         None
+    }
+
+    fn count_served_read(&self, context: &mut Context) {
+        context.stats.read_count += 1;
+        context.stats.follower_read_count += u64::from(!self.replica.is_leader());
     }
 
     /// The job waits for the memory of its page, in the queue of its tier.
@@ -269,7 +377,8 @@ impl Group {
 
     fn subscribe_reader(&mut self, read: &PendingRead, stream_id: StreamId, context: &mut Context) {
         if read.request.subscribes {
-            self.leader.subscriptions.insert(stream_id, read.requester.node, read.requester.worker, context);
+            let Requester { node, worker, .. } = read.requester;
+            self.subscriptions.insert(stream_id, &read.request.name, node, worker, context);
             // The requester may have restarted while the read waited, and then ignores the reply.
             if read.link_reset_count != context.health.get_link_reset_count() {
                 context.probe_subscription(read.requester, self.id, stream_id);
@@ -311,13 +420,6 @@ impl Group {
             );
         }
     }
-
-    /// Answers every waiting read after the loss of leadership.
-    pub(crate) fn fail_reads(&mut self, context: &mut Context) {
-        for (read, _) in std::mem::take(&mut self.leader.reads.0) {
-            context.send_reply(read.requester, self.build_not_leader_reply());
-        }
-    }
 }
 
 impl Shard {
@@ -335,9 +437,9 @@ impl Shard {
             context.probe_subscription(read.requester, group, stream_id);
         }
         let reply = match (result, self.groups.mark_ready(group)) {
-            (Ok(page), _) => {
+            (Ok(page), group) => {
                 context.page_windows.record_page(read.requester.node, page.data.len());
-                context.stats.read_count += 1;
+                group.inspect(|group| group.count_served_read(context));
                 Reply::Read(Ok(page))
             }
             (Err(StoredReadFailure::Replan), Some(group)) if read.replan_count < MAX_REPLAN_COUNT => {

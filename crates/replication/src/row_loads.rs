@@ -82,6 +82,7 @@ impl Shard {
     fn can_defer_row_load(&self, load: &RowLoad) -> bool {
         self.groups.get(load.group).is_some_and(|group| {
             group.get_led_term().is_none()
+                && !group.has_waiting_readers()
                 && group.replica.get_log().get_byte_count() < MAX_DEFERRING_LOG_BYTES
         })
     }

@@ -140,7 +140,7 @@ impl Shard {
             }
             Message::Unsubscribe { group, worker, stream_id, last_request_id } => {
                 if let Some(group) = self.groups.mark_ready(group) {
-                    group.leader.subscriptions.remove(group.id, stream_id, from, worker, &mut self.context);
+                    group.subscriptions.remove(group.id, stream_id, from, worker, &mut self.context);
                     group.release_ttl_hold(stream_id, (from, worker), last_request_id, &mut self.context);
                 }
             }
@@ -212,7 +212,10 @@ impl Shard {
         request_context: RequestContext,
     ) {
         let group = self.groups.mark_ready(id).expect("groups are never dropped");
-        group.add_load(&request);
+        let is_replica_read = matches!(request, Request::ReplicaRead(_));
+        if !is_replica_read || group.replica.is_leader() {
+            group.add_load(&request);
+        }
         match request {
             _ if self.context.condition.awaits_permit || group.is_diverged() => {
                 self.context.send_reply(requester, group.build_not_leader_reply());
@@ -226,7 +229,7 @@ impl Shard {
             Request::Query(query) => group.handle_query(requester, query, request_context, &mut self.context),
             Request::Read(request) | Request::ReplicaRead(request) => {
                 self.context.admission.count_read(request.subscribes);
-                group.handle_read(requester, request, request_context, &mut self.context)
+                group.handle_read(requester, request, is_replica_read, request_context, &mut self.context)
             }
         }
     }
@@ -314,6 +317,7 @@ impl Shard {
         let context = &mut self.context;
         let group = self.groups.get_mut(id).expect("groups are never dropped");
         group.refund_new_entries(context);
+        group.send_read_index_request(context);
         group.flush.has_unsent_entries = group.replica.is_leader() && {
             let is_held_back = group.send_appends(context, outbox);
             let is_lagging = |follower: tailwater_raft::FollowerStatus| {
@@ -371,6 +375,8 @@ impl Shard {
             group.serve_queries(context);
             group.compact_log(LogPressure::None, context);
         }
+        group.serve_follower(context);
+        has_more_work |= group.is_read_index_request_due(context.now);
         group.account_log_bytes(&mut self.log_bytes);
         let log = group.replica.get_log();
         has_more_work |= log.get_last().index != last_index;

@@ -19,6 +19,7 @@ use tailwater_types::{
 };
 
 use crate::group::{Context, Group};
+use crate::subscriptions::DropCause;
 
 /// A comparison takes as many messages as an entry, so a group with fewer new entries waits for a longer interval.
 const MIN_ENTRY_COUNT: u64 = 100;
@@ -283,10 +284,11 @@ impl Group {
         self.state_check = StateCheck::new(Some(index));
         self.checkpoint.mark_changed();
         context.request_checkpoint();
-        // A transfer would keep answering the pending requests and pushing to subscribers.
+        // A transfer would keep answering the pending requests.
         if self.replica.is_leader() {
             self.call_replica(context, |replica, environment| replica.resign_leadership(environment));
         }
+        self.stop_serving_readers(DropCause::State, context);
         self.attempt_repair(false, context);
     }
 }

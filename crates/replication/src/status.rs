@@ -9,6 +9,30 @@ use tailwater_types::{
 
 use crate::Shard;
 
+/// The reads that followers have sent on to their leaders, by cause.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct RedirectedReadCounts {
+    /// The read needed a proposal, an archive lookup or a TTL hold.
+    pub request: u64,
+    /// The replica served no reads, as when it lagged or was cut off.
+    pub replica: u64,
+    /// The replica did not reach the read index in time.
+    pub timeout: u64,
+}
+
+/// The subscriptions that replicas have dropped, one for each stream and node, by cause.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct DroppedSubscriptionCounts {
+    /// A follower lagged, or had no leader.
+    pub lag: u64,
+    /// The state machine was replaced or removed, diverged, or lost streams.
+    pub state: u64,
+    /// The subscriber's node was silent, or its link was reset.
+    pub subscriber: u64,
+    /// A leader stepped down, before [`ClusterVersion::REPLICA_READS`].
+    pub leader_change: u64,
+}
+
 /// Counters since the start, and current sizes.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct ShardStats {
@@ -16,6 +40,12 @@ pub struct ShardStats {
     pub applied_entry_count: u64,
     /// Reads answered.
     pub read_count: u64,
+    /// Those of them that a follower has answered.
+    pub follower_read_count: u64,
+    /// Reads that a follower has not served.
+    pub redirected_read_counts: RedirectedReadCounts,
+    /// Subscriptions that their routers must replace.
+    pub dropped_subscription_counts: DroppedSubscriptionCounts,
     /// Stored reads that had to be planned again.
     pub replanned_read_count: u64,
     /// Retried appends that were answered from the receipt cache.

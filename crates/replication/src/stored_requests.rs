@@ -3,7 +3,7 @@
 //! Each is charged to a [`Pool`], of which there is a local and a cold instance. A job reports before it waits for the
 //! store. Its requests then move to the cold instance or are refused, and their routers get [`Reply::ColdPage`].
 //!
-//! The store may take longer than a router waits for one attempt. The leader therefore extends their attempts for as
+//! The store may take longer than a router waits for one attempt. The replica therefore extends their attempts for as
 //! long as no other node would answer sooner. A job ends early once nobody waits for it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -281,11 +281,14 @@ impl Shard {
         }
         requests.next_extension_at = now + EXTENSION_INTERVAL;
         let (mut overdue_requesters, mut extended_requesters) = (Vec::new(), Vec::new());
-        for (&requester, request) in &requests.requests {
+        for (&requester, request) in &self.context.stored_requests.requests {
             if now >= request.deadline {
                 overdue_requesters.push(requester);
             } else if now >= request.start_time + EXTENSION_INTERVAL
-                && self.groups.get(request.group).is_some_and(|group| group.replica.is_leader())
+                && self.groups.get(request.group).is_some_and(|group| {
+                    group.replica.is_leader()
+                        || (request.charge.pool == Pool::Reads && group.can_serve_as_follower(&self.context))
+                })
             {
                 extended_requesters.push(requester);
             }

@@ -6,6 +6,9 @@ use tailwater_types::{NodeId, UnixMillis};
 
 use crate::Shard;
 
+/// A longer interval between two ticks is a pause of this worker.
+const MAX_RUNNING_INTERVAL: Duration = Duration::from_millis(250);
+
 impl Shard {
     /// Advances the timers. Call it every [`crate::TICK_INTERVAL`]. Returns the replication peers that have just timed out.
     pub fn handle_tick(&mut self, now: Duration, wall_time: UnixMillis) -> Vec<NodeId> {
@@ -19,6 +22,7 @@ impl Shard {
             now,
         );
         context.now = now;
+        context.running_time += elapsed.min(MAX_RUNNING_INTERVAL);
         context.transfer_budget.handle_tick();
         context.catch_up_budget.handle_tick(context.condition.limits.catch_up_bytes_per_second);
         context.parking_budget.handle_tick();

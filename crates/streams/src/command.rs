@@ -163,6 +163,15 @@ impl LogRecord {
         let (wall, command): (QuorumTime, Command) = codec::decode_next(&mut input)?;
         Ok(Self { time: decode_time(wall, input)?, command })
     }
+
+    /// Returns the name in the [`Self::get_stream_command`] of an encoded record, without decoding the rest.
+    #[inline]
+    pub fn peek_stream_name(mut input: &[u8]) -> Option<&[u8]> {
+        /// The indexes of [`Command::Stream`] and [`Command::StreamAfterLookup`].
+        const VARIANT_INDEXES: [u32; 2] = [0, 21];
+        let (_, command_index) = codec::decode_next::<(QuorumTime, u32)>(&mut input).ok()?;
+        VARIANT_INDEXES.contains(&command_index).then(|| codec::decode_next(&mut input).ok())?
+    }
 }
 
 /// A [`LogRecord`] of an append without a precondition, whose bytes stay in the log entry.

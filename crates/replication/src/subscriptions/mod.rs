@@ -1,19 +1,24 @@
-//! A leader's tail subscriptions. Its work for each commit is one message for each subscribed node.
+//! A replica's tail subscriptions. Its work for each commit is one message for each subscribed node.
+//!
+//! A replica pushes every event after a subscription, whatever its role, or drops the subscription and says so.
 
 mod ttl_holds;
 
 use std::collections::BTreeMap;
-use std::collections::hash_map::Entry;
+use std::collections::hash_map;
+use std::hash::BuildHasher;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
-use tailwater_types::{GroupId, Message, NodeId, StreamId, TailEvent, WorkerIndex, WorkerSet};
+use tailwater_streams::LogRecord;
+use tailwater_types::{
+    Entry, GroupId, Message, NodeId, Payload, StreamId, StreamName, TailEvent, WorkerIndex, WorkerSet,
+};
 
-pub(crate) use self::ttl_holds::HoldOutcome;
-use self::ttl_holds::{TtlHolds, UnknownTails};
+pub(crate) use self::ttl_holds::{HoldOutcome, TtlHolds, needs_ttl_hold};
 use crate::Shard;
-use crate::group::Context;
+use crate::group::{Context, Group};
 use crate::page_window::MIN_PAGE_BYTES;
 
 const SUBSCRIBER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -61,33 +66,90 @@ impl Context {
     }
 }
 
+/// Why a replica drops subscriptions. See [`crate::DroppedSubscriptionCounts`].
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum DropCause {
+    Lag,
+    State,
+    Subscriber,
+    LeaderChange,
+}
+
+#[derive(Debug)]
+struct SubscribedStream {
+    name_hash: u32,
+    /// Neither the list nor a worker set is empty.
+    subscribers: SmallVec<[(NodeId, WorkerSet); 1]>,
+}
+
+fn hash_name(name: &[u8]) -> u32 {
+    FxBuildHasher.hash_one(name) as u32
+}
+
+/// The number of subscribed streams with each name hash. No count is zero.
+#[derive(Debug, Default, PartialEq, Eq)]
+struct NameCounts(FxHashMap<u32, u32>);
+
+impl NameCounts {
+    fn increment(&mut self, name_hash: u32) {
+        *self.0.entry(name_hash).or_default() += 1;
+    }
+
+    fn decrement(&mut self, name_hash: u32) {
+        match self.0.get_mut(&name_hash).expect("every subscribed name is counted") {
+            1 => _ = self.0.remove(&name_hash),
+            count => *count -= 1,
+        }
+    }
+}
+
 /// The subscribers of one group's streams.
 #[derive(Debug, Default)]
 pub(crate) struct Subscriptions {
-    /// No list or worker set is empty.
-    subscribers: FxHashMap<StreamId, SmallVec<[(NodeId, WorkerSet); 1]>>,
-    pub(crate) ttl_holds: TtlHolds,
-    unknown_tails: Option<Box<UnknownTails>>,
+    streams: FxHashMap<StreamId, SubscribedStream>,
+    name_counts: NameCounts,
 }
 
 impl Subscriptions {
     pub(crate) fn is_empty(&self) -> bool {
-        self.subscribers.is_empty() && self.ttl_holds.is_empty()
+        self.streams.is_empty()
+    }
+
+    pub(crate) fn count_streams(&self) -> usize {
+        self.streams.len()
+    }
+
+    /// Returns false if applying `entry` cannot produce an event for a subscriber.
+    #[inline]
+    pub(crate) fn may_concern(&self, entry: &Entry) -> bool {
+        let Payload::Command(encoded_record, _) = &entry.payload else { return false };
+        !self.is_empty()
+            && LogRecord::peek_stream_name(encoded_record)
+                .is_none_or(|name| self.name_counts.0.contains_key(&hash_name(name)))
+    }
+
+    fn get_subscribers(&self, stream_id: StreamId) -> &[(NodeId, WorkerSet)] {
+        self.streams.get(&stream_id).map_or(&[], |stream| &stream.subscribers)
     }
 
     /// Loads the subscribers of `stream_id` into the CPU cache.
     pub(crate) fn prefetch_stream(&self, stream_id: StreamId) {
-        std::hint::black_box(self.subscribers.get(&stream_id));
+        std::hint::black_box(self.streams.get(&stream_id));
     }
 
     pub(crate) fn insert(
         &mut self,
         stream_id: StreamId,
+        name: &StreamName,
         node: NodeId,
         worker: WorkerIndex,
         context: &mut Context,
     ) {
-        let subscribers = self.subscribers.entry(stream_id).or_default();
+        let SubscribedStream { subscribers, .. } = self.streams.entry(stream_id).or_insert_with(|| {
+            let name_hash = hash_name(name.as_str().as_bytes());
+            self.name_counts.increment(name_hash);
+            SubscribedStream { name_hash, subscribers: SmallVec::new() }
+        });
         let index = subscribers.iter().position(|(subscriber, _)| *subscriber == node).unwrap_or_else(|| {
             *context.subscriber_counts.stream_counts.entry(node).or_default() += 1;
             subscribers.push((node, WorkerSet::default()));
@@ -105,8 +167,8 @@ impl Subscriptions {
         worker: WorkerIndex,
         context: &mut Context,
     ) {
-        let Entry::Occupied(mut entry) = self.subscribers.entry(stream_id) else { return };
-        entry.get_mut().retain(|(subscriber, workers)| {
+        let hash_map::Entry::Occupied(mut entry) = self.streams.entry(stream_id) else { return };
+        entry.get_mut().subscribers.retain(|(subscriber, workers)| {
             if *subscriber == node && workers.iter().any(|subscribed| subscribed == worker) {
                 workers.remove(worker);
                 context.push_to_worker(node, worker, group, stream_id, TailEvent::Unsubscribed);
@@ -116,14 +178,14 @@ impl Subscriptions {
             }
             !workers.is_empty()
         });
-        if entry.get().is_empty() {
-            entry.remove();
+        if entry.get().subscribers.is_empty() {
+            self.name_counts.decrement(entry.remove().name_hash);
         }
     }
 
     /// Returns each subscribed node with its number of subscribed workers.
     pub(crate) fn list_subscribers(&self, stream_id: StreamId) -> Vec<(NodeId, u32)> {
-        let subscribers = self.subscribers.get(&stream_id).into_iter().flatten();
+        let subscribers = self.get_subscribers(stream_id).iter();
         subscribers.map(|(node, workers)| (*node, workers.0.count_ones())).collect()
     }
 
@@ -134,7 +196,9 @@ impl Subscriptions {
         event: TailEvent,
         context: &mut Context,
     ) {
-        let Some(subscribers) = self.subscribers.get(&stream_id) else { return };
+        let Some(&SubscribedStream { name_hash, ref subscribers }) = self.streams.get(&stream_id) else {
+            return;
+        };
         let is_last_event =
             matches!(event, TailEvent::Deleted | TailEvent::SoftDeleted | TailEvent::Unsubscribed);
         for (&(node, workers), mut event) in
@@ -154,38 +218,77 @@ impl Subscriptions {
             }
         }
         if is_last_event {
-            self.subscribers.remove(&stream_id);
+            self.streams.remove(&stream_id);
+            self.name_counts.decrement(name_hash);
         }
     }
 
-    /// Drops every subscription, and tells the subscribers. Returns their nodes.
-    pub(crate) fn drop_all(&mut self, group: GroupId, context: &mut Context) -> SmallVec<[NodeId; 8]> {
-        std::mem::take(self).drop_matching(group, |_| true, context)
-    }
-
     /// Drops the subscriptions of the nodes that match `predicate`, and tells and returns those nodes.
-    pub(crate) fn drop_matching(
+    fn drop_matching(
         &mut self,
         group: GroupId,
+        cause: DropCause,
         predicate: impl Fn(NodeId) -> bool,
         context: &mut Context,
     ) -> SmallVec<[NodeId; 8]> {
         let mut notified_nodes = SmallVec::new();
-        self.subscribers.retain(|_, subscribers| {
+        self.streams.retain(|_, SubscribedStream { name_hash, subscribers }| {
             subscribers.retain(|&mut (node, _)| {
                 if !predicate(node) {
                     return true;
                 }
                 context.subscriber_counts.decrement(node);
+                let counts = &mut context.stats.dropped_subscription_counts;
+                *match cause {
+                    DropCause::Lag => &mut counts.lag,
+                    DropCause::State => &mut counts.state,
+                    DropCause::Subscriber => &mut counts.subscriber,
+                    DropCause::LeaderChange => &mut counts.leader_change,
+                } += 1;
                 if let Err(index) = notified_nodes.binary_search(&node) {
                     notified_nodes.insert(index, node);
                     context.output.send_message(node, Message::SubscriptionsLost { group });
                 }
                 false
             });
+            if subscribers.is_empty() {
+                self.name_counts.decrement(*name_hash);
+            }
             !subscribers.is_empty()
         });
+        if self.is_empty() {
+            *self = Self::default();
+        }
         notified_nodes
+    }
+
+    pub(crate) fn assert_invariants(&self) {
+        let mut name_counts = NameCounts::default();
+        self.streams.values().for_each(|stream| name_counts.increment(stream.name_hash));
+        assert_eq!(self.name_counts, name_counts, "name_counts differs from the subscriptions");
+    }
+}
+
+impl Group {
+    /// Drops every subscription, and tells the subscribers where to replace it.
+    pub(crate) fn drop_subscriptions(&mut self, cause: DropCause, context: &mut Context) {
+        for node in self.drop_matching_subscriptions(cause, |_| true, context) {
+            self.send_leader_hint(node, context);
+        }
+    }
+
+    /// The tails of those subscriptions may stay open.
+    fn drop_matching_subscriptions(
+        &mut self,
+        cause: DropCause,
+        predicate: impl Fn(NodeId) -> bool,
+        context: &mut Context,
+    ) -> SmallVec<[NodeId; 8]> {
+        let nodes = self.subscriptions.drop_matching(self.id, cause, predicate, context);
+        if !nodes.is_empty() && self.replica.is_leader() {
+            self.record_unknown_tails(context);
+        }
+        nodes
     }
 }
 
@@ -216,10 +319,7 @@ impl Shard {
         if self.context.subscriber_counts.stream_counts.contains_key(&node) {
             self.groups.visit_all(|group| {
                 let is_match = |subscriber| subscriber == node;
-                if !group.leader.subscriptions.drop_matching(group.id, is_match, &mut self.context).is_empty()
-                {
-                    group.record_unknown_tails(&self.context);
-                }
+                group.drop_matching_subscriptions(DropCause::Subscriber, is_match, &mut self.context);
                 false
             });
         }
@@ -227,9 +327,8 @@ impl Shard {
 
     pub(crate) fn assert_subscriber_counts(&self) {
         let mut stream_counts = BTreeMap::new();
-        for (node, _) in
-            self.groups.iter().flat_map(|group| group.leader.subscriptions.subscribers.values().flatten())
-        {
+        let streams = self.groups.iter().flat_map(|group| group.subscriptions.streams.values());
+        for (node, _) in streams.flat_map(|stream| &stream.subscribers) {
             *stream_counts.entry(*node).or_default() += 1;
         }
         assert_eq!(

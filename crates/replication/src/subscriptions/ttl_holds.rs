@@ -16,7 +16,6 @@ use tailwater_types::{
     StreamName, WorkerIndex,
 };
 
-use super::Subscriptions;
 use crate::group::{Context, Group};
 use crate::output::Requester;
 
@@ -25,11 +24,20 @@ const MAX_UNRENEWED_TAIL_MS: u64 = 25_000;
 /// A renewal leaves 2% of the TTL to spare, which covers [`MAX_UNRENEWED_TAIL_MS`] from this TTL on.
 const MIN_UNHELD_TTL_SECONDS: u64 = MAX_UNRENEWED_TAIL_MS / 20;
 
+// A follower drops its subscriptions within its lease, and only then do those 21 s start.
+const _: () =
+    assert!(crate::follower::MAX_LEASE_DURATION.as_millis() + 21_000 < MAX_UNRENEWED_TAIL_MS as u128);
+
+/// Returns whether the renewal of a tail must commit a hold.
+pub(crate) fn needs_ttl_hold(hold: TtlHold) -> bool {
+    hold.ttl_seconds < MIN_UNHELD_TTL_SECONDS
+}
+
 /// A worker that has renewed a tail, and has not unsubscribed. It outlasts a subscription that the leader drops.
 #[derive(Debug)]
 struct Holder {
     worker: (NodeId, WorkerIndex),
-    /// The request of its latest renewal.
+    /// The request of its latest renewal, or else one. An `Unsubscribe` with zero only moves a tail, and releases no hold.
     request_id: u64,
     end_time: ServiceMillis,
 }
@@ -63,9 +71,9 @@ impl HeldStream {
     }
 }
 
-/// The tails that the leader has no subscription for: those of an earlier leader, and those that it has dropped.
-#[derive(Debug)]
-pub(crate) struct UnknownTails {
+/// The tails that the leader has no subscription for: those of followers and of an earlier leader, and those that it has dropped.
+#[derive(Debug, Clone, Copy)]
+struct UnknownTails {
     /// Later streams have none.
     last_stream_id: StreamId,
     /// On the shard's clock.
@@ -74,16 +82,28 @@ pub(crate) struct UnknownTails {
 
 /// The holds that a leader has proposed in its term.
 #[derive(Debug, Default)]
-pub(crate) struct TtlHolds(FxHashMap<StreamId, HeldStream>);
+pub(crate) struct TtlHolds {
+    streams: FxHashMap<StreamId, HeldStream>,
+    unknown_tails: Option<UnknownTails>,
+}
 
 impl TtlHolds {
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.streams.is_empty()
+    }
+
+    fn add_unknown_tails(&mut self, last_stream_id: StreamId, now: Duration) {
+        let open_tails = self.unknown_tails.filter(|tails| now < tails.end_time);
+        self.unknown_tails = Some(UnknownTails {
+            last_stream_id: open_tails
+                .map_or(last_stream_id, |tails| tails.last_stream_id.max(last_stream_id)),
+            end_time: now + Duration::from_millis(MAX_UNRENEWED_TAIL_MS),
+        });
     }
 
     /// Removes the holders whose time has ended, and the records that add nothing to their applied rows.
     pub(crate) fn remove_ended_holds(&mut self, now: ServiceMillis, applied_index: LogIndex) {
-        self.0.retain(|_, stream| {
+        self.streams.retain(|_, stream| {
             stream.holders.retain(|holder| holder.end_time > now);
             !stream.holders.is_empty() || stream.last_index > applied_index
         });
@@ -111,12 +131,12 @@ impl Group {
         now: ServiceMillis,
         context: &mut Context,
     ) -> HoldOutcome {
-        if hold.ttl_seconds >= MIN_UNHELD_TTL_SECONDS {
+        if !needs_ttl_hold(hold) {
             return HoldOutcome::Covered(LogIndex::ZERO);
         }
         let interval_ms = Expiry::compute_renewal_interval_ms(hold.ttl_seconds);
         let required_end_time = now + MAX_UNRENEWED_TAIL_MS + interval_ms;
-        let holds = &mut self.leader.subscriptions.ttl_holds.0;
+        let holds = &mut self.leader.ttl_holds.streams;
         let stream = holds.entry(hold.stream_id).or_insert_with(|| HeldStream::new(name, hold.end_time));
         let is_covered = stream.end_time >= required_end_time;
         if !is_covered && !self.replica.accepts_proposals() {
@@ -140,8 +160,12 @@ impl Group {
             true => StreamId(u64::MAX),
             false => context.machines.get_header(self.id).last_stream_id,
         };
-        let end_time = context.now + Duration::from_millis(MAX_UNRENEWED_TAIL_MS);
-        self.leader.subscriptions.unknown_tails = Some(Box::new(UnknownTails { last_stream_id, end_time }));
+        self.leader.ttl_holds.add_unknown_tails(last_stream_id, context.now);
+    }
+
+    /// Records a follower's report that it has subscribers. It serves them from a state that can have later streams.
+    pub(crate) fn record_follower_tails(&mut self, now: Duration) {
+        self.leader.ttl_holds.add_unknown_tails(StreamId(u64::MAX), now);
     }
 
     /// Returns the hold for the tails of a stream to which `command` gives a short TTL. The caller's next two entries
@@ -160,25 +184,25 @@ impl Group {
         let Some(IncarnationCondition::Equals(stream_id)) = command.condition else { return None };
         let applied_hold = context.machines.find_ttl_hold(self.id, &command.name);
         if !matches!(update.expiry, Expiry::IdleSeconds(..MIN_UNHELD_TTL_SECONDS))
-            || applied_hold.is_some_and(|hold| hold.ttl_seconds < MIN_UNHELD_TTL_SECONDS)
+            || applied_hold.is_some_and(needs_ttl_hold)
         {
             return None;
         }
         let now = self.leader.clock.read_own_time(context.now)?;
-        let Subscriptions { subscribers, ttl_holds, unknown_tails } = &mut self.leader.subscriptions;
-        let subscribers = subscribers.get(&stream_id).map_or(&[][..], |subscribers| subscribers);
+        let TtlHolds { streams, unknown_tails } = &mut *self.leader.ttl_holds;
+        let subscribers = self.subscriptions.get_subscribers(stream_id);
         let unknown_tail_ms = (unknown_tails.as_ref().filter(|tails| stream_id <= tails.last_stream_id))
             .map_or(0, |tails| tails.end_time.saturating_sub(context.now).as_millis() as u64);
         if subscribers.is_empty() && unknown_tail_ms == 0 {
             return None;
         }
-        let stream = ttl_holds.0.entry(stream_id).or_insert_with(|| HeldStream::new(&command.name, now));
+        let stream = streams.entry(stream_id).or_insert_with(|| HeldStream::new(&command.name, now));
         stream.min_end_time = stream.min_end_time.max(now + unknown_tail_ms);
         for worker in
             subscribers.iter().flat_map(|&(node, workers)| workers.iter().map(move |index| (node, index)))
         {
             stream.holders.retain(|holder| holder.worker != worker);
-            stream.holders.push(Holder { worker, request_id: 0, end_time: now + MAX_UNRENEWED_TAIL_MS });
+            stream.holders.push(Holder { worker, request_id: 1, end_time: now + MAX_UNRENEWED_TAIL_MS });
         }
         (stream.end_time, stream.last_index) =
             (stream.compute_end_time(), self.replica.get_log().get_last().index + 2);
@@ -198,7 +222,7 @@ impl Group {
         last_request_id: u64,
         context: &mut Context,
     ) {
-        let Some(stream) = self.leader.subscriptions.ttl_holds.0.get_mut(&stream_id) else { return };
+        let Some(stream) = self.leader.ttl_holds.streams.get_mut(&stream_id) else { return };
         let is_released = |holder: &Holder| holder.worker == worker && holder.request_id <= last_request_id;
         let Some(index) = stream.holders.iter().position(is_released) else { return };
         let Some(now) = self.leader.clock.read_own_time(context.now) else { return };
@@ -219,13 +243,12 @@ impl Group {
         renews_ttl: bool,
         context: &mut Context,
     ) -> Option<LogIndex> {
-        let name = self.leader.subscriptions.ttl_holds.0[&stream_id].name.clone();
+        let name = self.leader.ttl_holds.streams[&stream_id].name.clone();
         let mut permit = self.acquire_permit(context)?;
         permit.activate_version(ClusterVersion::FIRST_GATED, context);
         let index =
             permit.propose_command(Command::HoldTtl { name, stream_id, end_time, renews_ttl }, context);
-        let stream =
-            self.leader.subscriptions.ttl_holds.0.get_mut(&stream_id).expect("the caller has found it");
+        let stream = self.leader.ttl_holds.streams.get_mut(&stream_id).expect("the caller has found it");
         (stream.end_time, stream.last_index) = (end_time, index);
         Some(index)
     }

@@ -13,7 +13,7 @@ use crate::cluster::{GROUP, NODES, TestCluster, build_append, build_name, build_
 const COLD_REFUSAL: Reply = Reply::Refused(Unavailability::ColdReadsOverloaded);
 
 /// Returns a cluster in which every name needs a lookup, and its leader.
-fn create_archived_group() -> (TestCluster, u32) {
+pub fn create_archived_group() -> (TestCluster, u32) {
     let mut cluster = TestCluster::create_with(&NODES, |config| config.unsaved_budget_bytes = 6 << 20);
     let mut archive = Box::<ArchiveState>::default();
     archive.archived_count = 1;

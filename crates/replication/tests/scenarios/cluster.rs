@@ -175,6 +175,15 @@ pub fn build_read(name: &str, subscribes: bool) -> Request {
     Request::Read(ReadRequest { name, start, max_bytes: 1 << 20, renews_ttl: false, subscribes })
 }
 
+pub fn build_replica_read(name: &str, subscribes: bool) -> Request {
+    let Request::Read(read) = build_read(name, subscribes) else { unreachable!("build_read returns a read") };
+    Request::ReplicaRead(ReadRequest { renews_ttl: true, ..read })
+}
+
+pub fn has_raft_body(packet: &Packet, is_match: fn(&RaftBody) -> bool) -> bool {
+    matches!(&packet.message, Message::Raft { message, .. } if is_match(&message.body))
+}
+
 impl TestCluster {
     /// Returns three voters. Node 1 leads, and the empty stream `stream` exists.
     pub fn create() -> Self {
@@ -262,6 +271,20 @@ impl TestCluster {
         let versions = VersionRange { oldest: VersionRange::SUPPORTED.newest, ..VersionRange::SUPPORTED };
         self.nodes.iter_mut().for_each(|node| node.shard.set_accepted_versions(versions));
         self.deliver_packets();
+    }
+
+    /// Like [`Self::create`], at the newest cluster version.
+    pub fn create_at_newest_version() -> Self {
+        let mut cluster = Self::create();
+        cluster.activate_newest_version();
+        cluster
+    }
+
+    /// Makes `leader` hand the group to `successor`, and waits for that election.
+    pub fn transfer_leadership(&mut self, leader: u32, successor: u32) {
+        let voters = [successor, leader, NODES.iter().sum::<u32>() - leader - successor].map(NodeId);
+        NODES.into_iter().for_each(|id| self[id].shard.set_preferred_leader(GROUP, &voters));
+        self.wait_for_leader(&[successor]);
     }
 
     pub fn get_wall_time(&self) -> UnixMillis {
@@ -448,7 +471,17 @@ impl TestCluster {
 
     #[track_caller]
     pub fn read_stream(&mut self, leader: u32, subscribes: bool) -> ReadPage {
-        match self.call_node(leader, build_read("stream", subscribes)) {
+        self.read_page(leader, build_read("stream", subscribes))
+    }
+
+    #[track_caller]
+    pub fn read_replica(&mut self, id: u32, subscribes: bool) -> ReadPage {
+        self.read_page(id, build_replica_read("stream", subscribes))
+    }
+
+    #[track_caller]
+    fn read_page(&mut self, id: u32, request: Request) -> ReadPage {
+        match self.call_node(id, request) {
             Reply::Read(Ok(page)) => page,
             reply => panic!("the read got {reply:?}"),
         }

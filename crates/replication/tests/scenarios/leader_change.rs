@@ -5,12 +5,8 @@ use std::time::Duration;
 use tailwater_types::*;
 
 use crate::cluster::{
-    GROUP, Packet, TestCluster, build_append, build_name, build_read, build_write, is_appended,
+    GROUP, TestCluster, build_append, build_name, build_read, build_write, has_raft_body, is_appended,
 };
-
-fn has_raft_body(packet: &Packet, is_match: fn(&RaftBody) -> bool) -> bool {
-    matches!(&packet.message, Message::Raft { message, .. } if is_match(&message.body))
-}
 
 /// Returns a cluster whose transfer from node 1 to node 2 waits for the messages that match `is_delayed`.
 fn start_transfer(mut cluster: TestCluster, is_delayed: fn(&RaftBody) -> bool) -> TestCluster {

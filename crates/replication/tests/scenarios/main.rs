@@ -19,6 +19,8 @@ mod parking;
 mod proposal_permits;
 mod queries;
 mod receipts;
+mod replica_reads;
+mod replica_tails;
 mod state_checks;
 mod stored_requests;
 mod subscriptions;

@@ -14,7 +14,7 @@ const FAULTY_NAME: &str = "faulty";
 const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 
 /// `faulty_nodes` have the fault, and run `faulty_binary_id` instead of binary zero.
-fn create_cluster(faulty_nodes: &[u32], faulty_binary_id: u32) -> TestCluster {
+pub fn create_cluster(faulty_nodes: &[u32], faulty_binary_id: u32) -> TestCluster {
     TestCluster::create_with(&NODES, |config| {
         config.state_check_interval = STATE_CHECK_INTERVAL;
         if faulty_nodes.contains(&config.node_id.0) {
@@ -23,7 +23,7 @@ fn create_cluster(faulty_nodes: &[u32], faulty_binary_id: u32) -> TestCluster {
     })
 }
 
-fn create_faulty_stream(cluster: &mut TestCluster) {
+pub fn create_faulty_stream(cluster: &mut TestCluster) {
     let (content_type, expiry, data) = ("text/plain".into(), Expiry::Retention, Bytes::new());
     let operation =
         Operation::Create(Create { content_type, expiry, data, close: None, writer_timeout_seconds: None });

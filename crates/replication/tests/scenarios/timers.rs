@@ -391,6 +391,23 @@ fn count_silent_tail_for_25_s_when_a_patch_sets_a_short_ttl() {
 }
 
 #[test]
+fn count_tail_of_a_cut_off_follower_when_a_patch_sets_a_short_ttl() {
+    for subscribes in [false, true] {
+        let mut cluster = TestCluster::create_at_newest_version();
+        cluster.read_replica(3, subscribes);
+        cluster.advance_time(Duration::from_secs(60));
+        cluster.read_replica(3, false);
+        cluster
+            .drop_packets(|packet| packet.destination == 3 && matches!(packet.message, Message::Raft { .. }));
+        patch_short_ttl(&mut cluster);
+        cluster.advance_time(Duration::from_secs(27));
+        assert_eq!(has_fired(&mut cluster, Timer::Ttl), !subscribes);
+        cluster.advance_time(Duration::from_secs(7));
+        assert!(has_fired(&mut cluster, Timer::Ttl));
+    }
+}
+
+#[test]
 fn hold_no_patched_ttl_without_a_tail() {
     for has_tail in [false, true] {
         let mut cluster = TestCluster::create();
