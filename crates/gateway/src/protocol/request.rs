@@ -423,7 +423,14 @@ pub fn find_parameters<'a, const N: usize>(
     keys: [&str; N],
 ) -> Result<[Option<Cow<'a, str>>; N], Problem> {
     let mut values = [const { None }; N];
-    for (key, value) in form_urlencoded::parse(query.as_bytes()) {
+    // A request's query is searched several times, so the values of other keys, such as a token, are not decoded.
+    let may_match = |pair: &&str| {
+        let key = pair.split_once('=').map_or(*pair, |(key, _)| key);
+        keys.contains(&key) || key.contains('%')
+    };
+    for (key, value) in
+        query.split('&').filter(may_match).flat_map(|pair| form_urlencoded::parse(pair.as_bytes()))
+    {
         let Some(index) = keys.iter().position(|&known| known == key) else { continue };
         if values[index].replace(value).is_some() {
             return Err(reject_query(format!("{key} is repeated")));
