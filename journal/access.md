@@ -90,7 +90,7 @@ between issuers.
 
 Each worker verifies a token once, and then keeps it in a cache. A public-key signature costs as much as several appends, so
 a request with a new one waits in a queue that gets a limited share of the worker's time. Connections take turns in it, and
-writes do not wait for reads. A request gets 503 if the queue is full, or after 1 to 2 s in it. A tail [waits longer](reader-admission.md). HS256 tokens never wait.
+writes do not wait for reads. A request gets 503 if the queue is full, or after 1 to 2 s in it. A tail [waits longer](reader-admission.md). HS256 tokens never wait, nor do those with a [resume ticket](resume-tickets.md).
 
 ### Rotation and TLS
 

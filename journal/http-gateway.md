@@ -135,10 +135,9 @@ and errors are `no-store`.
   `Accept: text/event-stream` together with `Cache-Control`, `Last-Event-ID` or `Sec-Fetch-Mode`.
 - A comment is sent every 15 s, or every `heartbeat=` seconds (1 to 15), as `Stream-Heartbeat-Interval` confirms.
 - `text/*` streams arrive as whole characters, with CR and CRLF turned into LF, so a CR at the tail waits for the next
-  byte. A response ends before invalid UTF-8.
+  byte. A response ends before invalid UTF-8, except for an `EventSource`, which [gets U+FFFD](bugs/event-source-shows-base64.md).
 - Base64 is used with `encoding=base64`, for types other than text and JSON, and when a response starts at invalid
-  UTF-8. `Stream-SSE-Data-Encoding` announces it. An `EventSource` cannot see that header, so request base64 if in
-  doubt.
+  UTF-8. `Stream-SSE-Data-Encoding` announces it.
 
 ### Inspection
 
