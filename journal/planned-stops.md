@@ -28,3 +28,11 @@ A node with the fewest tails is one that has just restarted, without any notion 
 of the others, 4/3 moves for each tail. Fewer are not possible, because the first zone's tails can only go to nodes that stop later. With leaders as the only target it was 1.5, and the last zone moved two thirds.
 
 The first tail ends 1.5 s after the signal, when the clients' maps have `tail_nodes`. The workers publish their numbers of tails in atomic counters, so neither a report nor the drain waits for a busy one.
+
+## Questions for 48 machines
+
+One machine carries a sixteenth of the peak, has no cost for packets, and predicted the prototypes' gain but not their remaining p99. So the whole peak has to answer these, beside release 0.4 and `floor`:
+
+1. Is a restart by zones within a p99 of 150 ms and a p99.99 of 1 s with `cluster wait`, and within 500 ms and 3 s without it, also beside clients with a timeout of 200 ms?
+2. Is a zone's power loss within a p99 of 500 ms and a p99.99 of 3 s?
+3. If not, which thread or node saturates?
