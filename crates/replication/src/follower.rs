@@ -14,7 +14,9 @@ use std::time::Duration;
 use rand::Rng;
 use tailwater_raft::has_quorum;
 use tailwater_streams::GroupTime;
-use tailwater_types::{ClusterVersion, Entry, FollowerDemand, LogIndex, Reply, Term, UseLeaderCause};
+use tailwater_types::{
+    ClusterVersion, Entry, Fitness, FollowerDemand, LogIndex, Reply, Term, UseLeaderCause,
+};
 
 use crate::group::{Context, Group};
 use crate::output::Requester;
@@ -133,12 +135,13 @@ impl Context {
 }
 
 impl Group {
-    /// Returns whether the state machine and the files are complete, trusted and readable.
+    /// Returns whether the state machine and the files are complete, trusted and readable. An unfit node may have a
+    /// stalled disk, or no path to the object store.
     pub(crate) fn can_serve_as_follower(&self, context: &Context) -> bool {
         context.allows_replica_reads()
             && self.replica.is_verified()
             && !(self.is_frozen() || self.is_corrupt(context.now) || context.is_restoring(self.id))
-            && !(context.health.is_disk_stalled() || context.health.is_hot_read_stalled())
+            && context.get_fitness() > Fitness::Unfit
     }
 
     /// Returns whether the replica lags, or has no leader and too few peers for an election.

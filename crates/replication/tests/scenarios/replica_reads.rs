@@ -140,7 +140,10 @@ fn serve_waiting_reads_after_each_change_of_role() {
 
 #[test]
 fn redirect_reads_of_an_unusable_replica() {
-    let faults: [fn(&mut TestCluster); 4] = [
+    let faults: [fn(&mut TestCluster); 5] = [
+        |cluster| {
+            cluster[2].shard.set_condition(NodeCondition { fitness: Fitness::Unfit, ..Default::default() })
+        },
         |cluster| cluster[2].shard.set_accepted_versions(VersionRange::SUPPORTED),
         |cluster| cluster[2].shard.repair_replica(GROUP),
         |cluster| cluster[2].shard.fence_replica(GROUP, 1),
