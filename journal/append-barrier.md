@@ -117,7 +117,8 @@ that the producer knows. The bytes of a sequence number never change once they h
 | State | Event | Action | Next state |
 |---|---|---|---|
 | Starting | The producer is created, or gets its first value | Finds the incarnation and its barrier index. Completes the process's pending barriers for the stream. With an explicit ID, sends a keep-alive that [claims the epoch](request-ids.md) | Running |
-| Starting | The epoch is used, or one of those requests fails | Reports `epoch_in_use` or that error. No append has been sent | Stopped |
+| Starting | The first value follows a read of the stream | Waits for the earlier values of the process's other producers, looks up the index again, sends a barrier, and [compares the value with the unread bytes](safe-defaults.md#rules-in-detail) | Running |
+| Starting | The epoch is used, the read is stale, or one of those requests fails | Reports `epoch_in_use` or that error. No append has been sent | Stopped |
 | Running | A value arrives | Sends it with the next sequence number, or merges it into an unsent append | Running |
 | Running | A value has no encoding, or is too large | Refuses it, and still stores the earlier values. See [refused values](../docs/producers.md#refused-values) | Running |
 | Running | Success | Acknowledges the values, in sequence order | Running |
@@ -156,7 +157,7 @@ the producer is dropped, since it may still be resumed.
 No client can remove these limits, because the nodes receive identical requests in cases that need different results.
 
 - **Another process must ask for the barrier.** The late append of a dead producer looks like that of a running one, and a read does not
-  say that its caller will continue the stream. Without `fenceAppends`, the value can be stored twice.
+  say that its caller will continue the stream. A producer that follows a read [fences by itself](safe-defaults.md), but only `fenceAppends` comes before the read.
 - **A barrier does not stop a process that is still alive.** Its producer adopts the new index, also when it is resumed. Use an ID and a higher epoch for that.
 - **A read cannot show values that the cluster refuses.** That happens at the hot budget, without a valid token, after a barrier, or when the
   Rust producer has reported that its append was not stored. If `retry_append` then succeeds, do not append those values again from the earlier read.

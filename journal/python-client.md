@@ -81,7 +81,7 @@ order. The exception is a high surrogate at the end of a text: it waits for its 
 
 Inside its `with` block, a producer renews the stream's writer timeout, so a tool call may take longer than that timeout.
 The renewals end when the producer fails or is fenced, or its process dies. In asyncio, do not block the event loop meanwhile.
-If the task is cancelled while it leaves the block, the closure continues in the background. The client's `close` waits up to 2 s for such closures,
+If the task is cancelled while it leaves the block, the closure continues in the background. The client's `close` waits for the submitted values, then up to 2 s for such closures,
 and then up to 2 s for the barriers of failed producers.
 If a node or proxy refuses a value, the block closes the stream as `failed`. After a `RetryTimeoutError` the stream stays
 open, so that a new producer can continue it.

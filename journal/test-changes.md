@@ -1356,3 +1356,5 @@ The simulator's checks, the fault harness, the promise check and the load genera
 | `serve_remaining_tails_while_stopping_node_ends_others` sends `connection: close` | It sees a response's end by that of its connection, which a draining node now keeps open |
 | `start_slowly_before_a_distant_deadline` became `keep_the_lowest_rate_before_a_distant_deadline` | The first 3 s of a drain no longer differ, because no leaderships move in them |
 | Five tests read the text of `cluster status` without expecting exit code 0 | It now fails while groups are unavailable, which `fail_with_cause_beside_stopped_nodes` checks |
+| Six Python tests and the driver of `tests/producers` close their client with `timeout_seconds=0`, and four of the tests expect `values_not_stored` | They relied on `close` to abandon stalled values, for which it now waits |
+| `test_read_excludes_value_of_cancelled_task_group_body`, an expected failure, became `test_refuse_continuation_beside_producer_that_misses_its_cancellation` | It required the opposite of `test_read_beside_stalled_running_producer` for the same calls. The new test checks that the value is not stored twice, after four kinds of cancellation |

@@ -1,7 +1,5 @@
 # A Python producer misses a `TaskGroup`'s cancellation of its body
 
-**Status: open.**
-
 **Found by** an independent tester (a model), on real processes.
 
 **How it shows.** The body of an `asyncio.TaskGroup` submits a value, and awaits something else. A child raises, so the group cancels the body. The program reads, and appends what is missing. If the first
@@ -12,6 +10,6 @@ append is delayed by over 1 s, its value is stored twice (2 of 2 runs). It needs
 **What failed.** A wrapper around the calling task's `cancel` method recorded each cancellation. The test below passed with it. But it also saw the timeout of an unrelated wait, so a barrier failed a running
 producer in `test_running_producer_adopts_barrier_after_wait_for_and_unrelated_timeout`. Only the call stack would separate the two, and the wrapper changes the application's tasks. It was not kept.
 
-**Workaround.** Use the producer as a `with` block, or flush it before you read.
+**Fix.** The read is unchanged, since it cannot tell this producer from a stalled, running one. The [next producer](../safe-defaults.md) waits for the value, and fails with `stale_read` instead of repeating it.
 
-**Test.** `test_read_excludes_value_of_cancelled_task_group_body` in `test_cancellation.py` is expected to fail.
+**Test.** `test_refuse_continuation_beside_producer_that_misses_its_cancellation` in `test_cancellation.py`.

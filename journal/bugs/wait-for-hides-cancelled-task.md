@@ -31,5 +31,5 @@ that continued from a read stored it twice. It needed a producer without a `with
 
 They make the same calls, with the same cancellations. The first needs the delayed value excluded, and the second needs it stored, because a barrier must not fail a running producer.
 Only a read that waits for the value suits both, and then [no process could read a stream while its producer is stalled](read-misses-indirect-cancellation.md). So the program must say which it is:
-it uses a `with` block, or flushes before it reads. The [manual](../../docs/producers.md#continuing-after-a-failure) says so, and
+it uses a `with` block, or flushes before it reads. Otherwise its [next producer](../safe-defaults.md#producers-that-miss-their-cancellation) fails instead of repeating the value.
 `test_running_producer_adopts_barrier_after_wait_for_and_unrelated_timeout` is the second program's producer.

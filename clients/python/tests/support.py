@@ -9,12 +9,13 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import aiohttp
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from launcher import run_dev_cluster
 from yarl import URL
 
-from tailwater import AsyncClient
+from tailwater import AsyncClient, TailwaterError
 
 PROGRAM = os.environ.get("TEST_PROGRAM", Path(__file__).parents[3] / "target/debug/tailwater")
 # Suffices as a mock's answer to a lookup, a creation or an append.
@@ -64,6 +65,12 @@ def read_text(stream, offset="-1"):
 
 async def collect_text(reader):
     return "".join([chunk.data async for chunk in reader])
+
+
+async def discard_values(client: AsyncClient) -> None:
+    """Closes `client` without waiting for its unacknowledged values."""
+    with pytest.raises(TailwaterError, match="values_not_stored"):
+        await client.close(timeout_seconds=0)
 
 
 class FaultProxy:

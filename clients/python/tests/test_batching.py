@@ -10,6 +10,7 @@ from support import (
     HttpProxy,
     collect_text,
     create_streams,
+    discard_values,
     get_urls,
     read_streams,
     run_program,
@@ -155,6 +156,7 @@ async def test_fail_waiting_appends_when_client_closes(endpoints):
             producer = client.get_stream("held").create_producer()
             await producer.submit("a")
             await has_request.wait()
+            await discard_values(client)
         with pytest.raises(TailwaterError, match="_closed"):
             await producer.flush()
 

@@ -609,23 +609,84 @@ async def test_running_producer_adopts_barrier_after_wait_for_and_unrelated_time
     assert await read_text(handles[1]) == "submitted"
 
 
-@pytest.mark.xfail(reason="see journal/bugs/task-group-hides-cancellation.md", strict=True)
-async def test_read_excludes_value_of_cancelled_task_group_body(
-    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport
-) -> None:
-    producer = handles[0].create_producer()
-
-    async def fail_after_arrival() -> None:
-        await transport.arrival.wait()
+async def cancel_task_group_body(producer: AsyncProducer[str | bytes]) -> None:
+    async def raise_error() -> None:
         raise ValueError
 
     with suppress(ExceptionGroup):
         async with asyncio.TaskGroup() as tasks:
             await producer.submit("submitted")
-            tasks.create_task(fail_after_arrival())
+            tasks.create_task(raise_error())
             await asyncio.Event().wait()
-    text = await read_text(handles[1])
+
+
+async def time_out_between_calls(producer: AsyncProducer[str | bytes]) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(None) as timeout:
+            await producer.submit("submitted")
+            timeout.reschedule(0)
+            await asyncio.Event().wait()
+
+
+async def submit_in_finished_task(producer: AsyncProducer[str | bytes]) -> None:
+    await asyncio.gather(producer.submit("submitted"))
+
+
+async def submit_after_cancellation(producer: AsyncProducer[str | bytes]) -> None:
+    async def submit_in_handler() -> None:
+        with suppress(asyncio.CancelledError):
+            task.cancel()
+            await asyncio.Event().wait()
+        await producer.submit("submitted")
+
+    await (task := asyncio.create_task(submit_in_handler()))
+
+
+@pytest.mark.parametrize(
+    "abandon_producer",
+    [cancel_task_group_body, time_out_between_calls, submit_in_finished_task, submit_after_cancellation],
+)
+async def test_refuse_continuation_beside_producer_that_misses_its_cancellation(
+    handles: tuple[AsyncStream, AsyncStream],
+    transport: GatedTransport,
+    abandon_producer: ClosingCall,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(RUNNING_TIMEOUT_PATH, 0)
+    stream, producer = handles[1], handles[0].create_producer()
+    await abandon_producer(producer)
+    assert await read_text(stream) == ""
+    with pytest.raises(TailwaterError, match="stale_read"):
+        await read_during_delay(stream.create_producer().append("submitted rest"), transport)
+    await producer.flush()
+    assert await read_text(stream) == "submitted"
+
+
+async def test_refuse_blocking_continuation_beside_blocked_producer(
+    endpoints: list[str], handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport
+) -> None:
+    await time_out_between_calls(handles[0].create_producer())
+    try:
+        with Client(endpoints) as client, pytest.raises(TailwaterError, match="stale_read"):
+            assert read_blocking(client, handles[0].name) == ""
+            client.get_stream(handles[0].name).create_producer().append("submitted rest")
+    finally:
+        transport.release.set()
+
+
+async def test_exclude_cancelled_continuation_after_its_barrier(
+    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport
+) -> None:
+    await read_text(handles[0])
+    producer, has_append = handles[0].create_producer(), asyncio.Event()
+    transport.is_delayed = lambda request: "stream-barrier" in request.headers
+    await transport.cancel_append(producer)
+    transport.is_delayed = lambda request: "producer-seq" in request.headers
+    barrier_release, transport.release, transport.arrival = transport.release, asyncio.Event(), has_append
+    barrier_release.set()
+    await has_append.wait()
+    assert await read_text(handles[1]) == ""
     transport.release.set()
-    with suppress(TailwaterError):
+    with pytest.raises(TailwaterError, match="producer_cancelled"):
         await producer.flush()
-    assert await read_text(handles[1]) == text
+    assert await read_text(handles[1]) == ""

@@ -1,12 +1,12 @@
 """Attempts that a node executes after the client has abandoned them, and names that are used again."""
 
 import asyncio
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from urllib.parse import quote
 
 import httpx
 import pytest
-from support import HttpProxy, collect_text, get_urls, run_cluster
+from support import HttpProxy, collect_text, discard_values, get_urls, run_cluster
 
 from tailwater import (
     AsyncClient,
@@ -395,6 +395,7 @@ async def test_fence_unanswered_append_when_client_closes(endpoints, transport, 
     async with transport.create_client(endpoints[:1]) as client:
         await client.get_stream(handles[0].name).create_producer().submit(" two")
         await is_delayed.wait()
+        await discard_values(client)
     await transport.deliver_first_request()
     http_client = httpx.AsyncClient(transport=ReadOnlyTransport())
     async with AsyncClient(endpoints[1:], http_client=http_client, policy=RetryPolicy(10)) as reader_client:
@@ -609,6 +610,9 @@ async def test_fence_append_when_client_closes_during_retry(
         await is_retrying.wait()
         for _ in range(step_count):
             await asyncio.sleep(0)
+        # The last retry may have succeeded.
+        with suppress(TailwaterError):
+            await client.close(timeout_seconds=0)
     # Like another process, this reader does not send the pending fences.
     async with httpx.AsyncClient() as reader:
         url = transport.delayed_requests[0].url

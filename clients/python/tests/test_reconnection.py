@@ -1,12 +1,19 @@
 """Resume tickets, and the delay of idle readers."""
 
 import asyncio
+import base64
 import json
+import math
+import subprocess
+import time
 from collections.abc import AsyncIterator, Callable
+from pathlib import Path
 from typing import Any
 
 import httpx
 import pytest
+from launcher import fetch_body
+from support import ALL_OPERATIONS, HttpProxy, get_urls, run_cluster, run_program
 
 from tailwater import AsyncClient
 
@@ -121,3 +128,48 @@ async def test_delay_only_idle_reader_after_failed_connection(
     async with node.create_client() as client:
         await consume_reader(open_reader(client))
     assert sum(delay >= 3 for delay in delays) == expected_delay_count
+
+
+def encode_base64(data: bytes) -> str:
+    return base64.urlsafe_b64encode(data).rstrip(b"=").decode()
+
+
+def sign_with_new_public_key(keys_path: Path) -> str:
+    """Adds an Ed25519 key to the key file, and returns a token of that key."""
+
+    def run_openssl(*arguments: str) -> bytes:
+        return subprocess.check_output(["openssl", *arguments], cwd=keys_path.parent)
+
+    run_openssl("genpkey", "-algorithm", "ed25519", "-out", "private.pem")
+    public_key = run_openssl("pkey", "-in", "private.pem", "-pubout", "-outform", "DER")[-32:]
+    keys = json.loads(keys_path.read_text())
+    keys["keys"].append({"kty": "OKP", "crv": "Ed25519", "kid": "public", "x": encode_base64(public_key)})
+    keys_path.write_text(json.dumps(keys))
+    claims = {"exp": int(time.time()) + 3600, "tailwater": [{"stream": "a", "operations": ["read"]}]}
+    parts = [{"alg": "EdDSA", "kid": "public"}, claims]
+    message = ".".join(encode_base64(json.dumps(part).encode()) for part in parts)
+    (keys_path.parent / "message").write_text(message)
+    signature = run_openssl("pkeyutl", "-sign", "-rawin", "-inkey", "private.pem", "-in", "message")
+    return f"{message}.{encode_base64(signature)}"
+
+
+async def test_resume_at_other_nodes_with_ticket(tmp_path: Path) -> None:
+    run_program("keys", "generate", f"--directory={tmp_path}/keys")
+    keys_path = tmp_path / "keys/token-keys.json"
+    admin_token = run_program("token", f"--keys={keys_path}", "--all", f"--allow={ALL_OPERATIONS},metrics")
+    reader_token = sign_with_new_public_key(keys_path)
+    settings, options = f"auth.keys_file={keys_path}", [f"--token={admin_token}"]
+    with run_cluster(tmp_path / "cluster", settings, options=options) as nodes:
+        urls = get_urls(nodes)
+        async with AsyncClient(urls, token=admin_token) as client:
+            await client.get_stream("a").create()
+            await client.get_stream("a").close()
+        async with HttpProxy(urls[0]) as proxy, AsyncClient([proxy.url], token=reader_token) as client:
+            for url, open_reader in zip(urls, [READERS[0], *READERS], strict=True):
+                # The route map's request has no ticket, and so would cache the token at that node.
+                client._cluster._next_routes_time = math.inf
+                proxy._target_url = url
+                await consume_reader(open_reader(client))
+        for url in urls[1:]:
+            headers = {"Authorization": f"Bearer {admin_token}"}
+            assert b"tickets_accepted_total 1\n" in fetch_body(f"{url}/metrics", headers=headers)

@@ -14,7 +14,7 @@ from types import SimpleNamespace
 import aiohttp
 import httpx
 import pytest
-from support import NODE_HEADERS
+from support import NODE_HEADERS, discard_values
 
 from tailwater import AsyncClient, AsyncStream, RetryPolicy, TailwaterError, _cluster, _connection, _retry
 from tailwater._retry_window import RetryWindow
@@ -239,6 +239,7 @@ async def test_repeat_small_append_beside_stalled_large_ones() -> None:
         await has_retry.wait()
         await asyncio.wait_for(client.get_stream("chat").create_producer().append("word"), 30)
         assert large_retry_count == 1
+        await discard_values(client)
 
 
 async def test_repeat_append_beside_groups_without_quorum() -> None:
@@ -265,6 +266,7 @@ async def test_repeat_append_beside_groups_without_quorum() -> None:
         await poll_until(lambda: len(stalled_paths) == 20, time.monotonic() + 30)
         producer = client.get_stream("healthy").create_producer()
         await asyncio.wait_for(producer.append(bytes(value_bytes)), 15)
+        await discard_values(client)
 
 
 async def test_batch_keep_alives_of_appends_that_have_timed_out() -> None:
@@ -346,6 +348,7 @@ async def test_fail_waiting_retries_at_closure_of_client() -> None:
         producers = [client.get_stream(str(index)).create_producer() for index in range(4)]
         tasks = [asyncio.create_task(producer.append(bytes(600_000))) for producer in producers]
         await has_retry.wait()
+        await client.close(timeout_seconds=0)
     errors = await asyncio.gather(*tasks, return_exceptions=True)
     assert all(isinstance(error, TailwaterError) for error in errors)
 

@@ -54,7 +54,7 @@ async def execute_command(command: dict[str, Any]) -> str | None:
             if task := append_tasks[command["producer"]]:
                 task.cancel()
         case "cancel":
-            await clients_by_token[token].close()
+            await clients_by_token[token].close(timeout_seconds=0)
         case "fence":
             return await stream.fence_appends()
         case "read":

@@ -8,6 +8,7 @@ producer may still be in use, so a read first waits for the values.
 """
 
 import asyncio
+import os
 import threading
 import time
 from collections.abc import Callable
@@ -73,6 +74,18 @@ barriers_by_name: dict[str, frozenset[PendingBarrier]] = {}
 barriers_lock = threading.RLock()
 
 
+def forget_inherited_barriers() -> None:
+    """A forked process cannot wait for its parent's producers, whose threads may have held the lock."""
+    global barriers_lock
+    barriers_lock = threading.RLock()
+    for name, barriers in list(barriers_by_name.items()):
+        barriers_by_name[name] = frozenset(filter(is_required, barriers))
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=forget_inherited_barriers)
+
+
 def get_barriers(stored_name: str) -> frozenset[PendingBarrier]:
     return barriers_by_name.get(stored_name, frozenset())
 
@@ -124,9 +137,9 @@ def register_barrier(
 def bind_barrier(
     barrier: PendingBarrier, connection: Connection, incarnation: Incarnation
 ) -> PendingBarrier | None:
-    """Replaces the `barrier` of a producer that has just been bound. Returns `None` if it is excluded."""
+    """Replaces the `barrier` of a producer that has sent no append. Returns `None` if it is excluded."""
     with barriers_lock:
-        if not is_pending(barrier):
+        if not is_pending(barrier) or is_required(barrier):
             return None
         # Other threads must find one of the two at any time.
         bound_barrier = register_barrier(connection, incarnation, cancellation=barrier.cancellation)

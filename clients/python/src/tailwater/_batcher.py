@@ -11,6 +11,7 @@ import time
 from bisect import bisect
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any
 
 from ._barriers import PendingBarrier, register_barrier, start_barrier
@@ -41,7 +42,7 @@ from ._retry import (
 )
 from ._retry_window import MIN_WAITING_BYTES, SIZE_CLASS_BOUNDS, RetryWindow
 from ._routing import Route
-from ._transport import Request, Response
+from ._transport import NetworkError, Request, Response
 
 # A node delays a larger batch as bulk work, so that a backlog would never end.
 MAX_BATCH_BYTES = 512 * 1024
@@ -166,9 +167,12 @@ class Append:
 
 class Batcher:
     def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self.reset_loop_state()
+
+    def reset_loop_state(self) -> None:
         self.unfinished_count = 0
         """The appends that are queued, in flight or waiting for a retry."""
-        self._cluster = cluster
         self._queues: dict[tuple[Route, str | None], deque[Append]] = defaultdict(deque)
         self._request_counts: Counter[str] = Counter()
         self._batch_counts: Counter[str] = Counter()
@@ -202,7 +206,7 @@ class Batcher:
             # A task that starts now would fail the append only after the client has sent its final barriers.
             self._fail_append(append, TailwaterError("client_closed", "the client is closed"))
         elif connection.needs_token:
-            self._cluster.start_task(self._fetch_token(append))
+            self._cluster.start_required_task(partial(self._fetch_token, append))
         else:
             routes = self._cluster.routes
             route = connection.select_route(state) if state else routes.select_route(connection.routed_name)
@@ -240,7 +244,7 @@ class Batcher:
                 self._last_item_count += len(appends)
                 self._request_counts[route.url] += 1
                 self._batch_counts[route.url] += len(appends) > 1
-                self._cluster.start_task(self._send_request(route, token, appends))
+                self._cluster.start_required_task(partial(self._send_request, route, token, appends))
             if queue:
                 self._queues[route, token] = queue
 
@@ -330,7 +334,11 @@ class Batcher:
             return
         self._get_retry_window(append).finish_attempt(append, len(append.body), False)
         if not isinstance(error, Exception):
-            error = TailwaterError("producer_closed", "a request was cancelled")
+            # `asyncio.run` cancels all tasks at its end, and then waits for the client's values.
+            detail = "a request was cancelled"
+            error = (
+                TailwaterError("producer_closed", detail) if self._cluster.is_closed else NetworkError(detail)
+            )
         if is_timeout(error) and append.is_large():
             if append.sequence > append.head.acknowledged_count:
                 # Its producer sends it again after its predecessors, and its retry timeout starts only then.

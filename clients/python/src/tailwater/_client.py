@@ -16,16 +16,16 @@ from ._barriers import (
     complete_barriers,
     complete_prefix_barriers,
     send_barrier,
-    send_final_barriers,
     stop_cancelled_producers,
 )
-from ._batcher import Batcher
 from ._cluster import Cluster
 from ._connection import AsyncTokenProvider, Connection, ConnectionListener, ConnectionState
+from ._continuation import record_read
 from ._encoding import MessageEncoder, TextEncoder
 from ._errors import ABSENT_CODES, ResponseError, TailwaterError
 from ._feeds import Feed, FeedOptions, create_feed, delete_feed, list_feeds
 from ._incarnation import add_condition, fetch_incarnation, send_creation, send_to_incarnation
+from ._lifecycle import CLOSE_TIMEOUT_SECONDS, Lifecycle
 from ._metadata import send_conditional_patch, send_patch
 from ._pages import Page, PageOptions, read_page, read_text_page
 from ._producer import AsyncProducer, ProducerIdentity
@@ -56,8 +56,6 @@ from ._routing import RouteTable
 from ._tails import TailEvent, TailSet
 from ._transport import AiohttpTransport, HttpxTransport, Request
 
-# How long a closing client waits for the closures of streams, and then for its barriers.
-CLOSE_TIMEOUT_SECONDS = 2.0
 MIN_CREATION_POLL_SECONDS = 0.05
 MAX_CREATION_POLL_SECONDS = 1.0
 MAX_CONCURRENT_PURGES = 32
@@ -70,11 +68,11 @@ class AsyncStream:
     the tail. With `live`, it follows appends until the stream is closed; otherwise it ends at the tail.
     """
 
-    def __init__(self, connection: Connection, batcher: Batcher) -> None:
+    def __init__(self, connection: Connection, lifecycle: Lifecycle) -> None:
         self.name = connection.name
         self._path = build_stream_path(connection.name)
         self._connection = connection
-        self._batcher = batcher
+        self._lifecycle = lifecycle
         self._creation: Creation | None = None
 
     @property
@@ -173,12 +171,15 @@ class AsyncStream:
     ) -> StreamInfo | None:
         await complete_barriers(self._connection, self.name)
         try:
-            return await self._connection.send_request(request, parse_response, state)
+            info = await self._connection.send_request(request, parse_response, state)
         except ResponseError as error:
             if error.code not in ABSENT_CODES:
                 raise
             self._connection.created_incarnation = None
             return None
+        if not info.close_reason:
+            record_read(self._connection)
+        return info
 
     async def wait_for_creation(self, *, timeout_seconds: float | None = None) -> StreamInfo:
         """Checks at least once a second until the stream exists, or raises `TimeoutError`.
@@ -202,8 +203,8 @@ class AsyncStream:
     async def fence_appends(self) -> str:
         """Excludes the unanswered appends of all stopped producers, in any process. Returns the tail.
 
-        Call it before you read a stream in order to continue the work of another process. Producers that are
-        still running repeat their appends, and do not fail. The token must allow writing.
+        A producer that follows a read does this by itself, but then fails with `stale_read` if it comes too
+        late. Producers that are still running repeat their appends. The token must allow writing.
         """
         await stop_cancelled_producers(self.name)
         incarnation = await fetch_incarnation(self._connection, self.name)
@@ -245,6 +246,7 @@ class AsyncStream:
 
     async def _send_deletion(self, target: str) -> None:
         # An earlier producer must not bind itself to the incarnation that the caller creates next.
+        self._connection.cluster.check_loop()
         bindings = self._connection.cluster.pending_bindings
         if tasks := [task for task, name in bindings.items() if name == get_stored_name(self.name)]:
             await asyncio.wait(tasks)
@@ -272,7 +274,7 @@ class AsyncStream:
             raise ValueError("content_type application/json requires create_message_producer")
         return AsyncProducer(
             self._connection,
-            self._batcher,
+            self._lifecycle,
             content_type,
             TextEncoder(),
             identity,
@@ -286,7 +288,7 @@ class AsyncStream:
         """Returns a producer for an `application/json` stream. Each value, a list too, is one message."""
         return AsyncProducer(
             self._connection,
-            self._batcher,
+            self._lifecycle,
             JSON_CONTENT_TYPE,
             MessageEncoder(),
             identity,
@@ -325,7 +327,7 @@ class AsyncStream:
 
 
 class AsyncClient:
-    """A client for one event loop.
+    """A client for one event loop at a time.
 
     `endpoints` are the base URLs of nodes or load balancers. `token` is a token, or a function from a stream
     name to a new one, which is called before the stream's first request and after each 401. Its exceptions
@@ -353,16 +355,15 @@ class AsyncClient:
         routes = RouteTable(endpoints, is_endpoint_allowed)
         transport = HttpxTransport(http_client) if http_client else AiohttpTransport(ssl_context)
         self._cluster = Cluster(transport, routes, policy or RetryPolicy())
-        self._batcher = Batcher(self._cluster)
+        self._lifecycle = Lifecycle(self._cluster)
         self._token = token
-        self._closing_task: asyncio.Task[None] | None = None
 
     def get_stream(self, name: str, *, on_connection_state: ConnectionListener | None = None) -> AsyncStream:
         """Returns a handle, without sending a request.
 
         The event loop calls `on_connection_state` after each change of the handle's `connection_state`.
         """
-        return AsyncStream(Connection(name, self._cluster, self._token, on_connection_state), self._batcher)
+        return AsyncStream(Connection(name, self._cluster, self._token, on_connection_state), self._lifecycle)
 
     def list_streams(
         self, prefix: str = "", *, after: str | None = None, page_size: int = 1000
@@ -429,26 +430,20 @@ class AsyncClient:
         prefix = os.path.commonprefix(list(offsets))  # noqa: RUF071 (names are no paths)
         return TailSet(Connection(prefix, self._cluster, self._token), offsets).read_events()
 
-    async def close(self) -> None:
-        """Closes the connections. Flush the producers first."""
-        # A cancellation must not skip the closures or the barriers.
-        self._closing_task = self._closing_task or asyncio.create_task(self._close_cluster())
-        await asyncio.shield(self._closing_task)
+    async def close(self, *, timeout_seconds: float | None = None) -> None:
+        """Waits for all submitted values, for at most `timeout_seconds`, and closes the connections.
 
-    async def _close_cluster(self) -> None:
-        if self._cluster.closing_tasks:
-            await asyncio.wait(self._cluster.closing_tasks, timeout=CLOSE_TIMEOUT_SECONDS)
-        self._cluster.is_closed = True
-        self._batcher.fail_waiting_appends()
-        await self._cluster.cancel_tasks()
-        final_cluster = self._cluster.create_successor()
-        try:
-            await send_final_barriers(final_cluster, CLOSE_TIMEOUT_SECONDS)
-        finally:
-            await final_cluster.close()
+        Raises `values_not_stored` if a value is unacknowledged, and no call has raised its error.
+        """
+        await self._lifecycle.close(timeout_seconds)
+        self._lifecycle.raise_loss()
 
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
+    async def __aexit__(self, _: object, error: BaseException | None, __: object) -> None:
+        if error is None:
+            await self.close()
+        else:
+            # The body's exception takes precedence over a loss, which is logged.
+            await self._lifecycle.close(None if isinstance(error, Exception) else CLOSE_TIMEOUT_SECONDS)

@@ -5,8 +5,8 @@ import json
 import logging
 import math
 import time
-from collections import defaultdict
-from collections.abc import AsyncIterator, Coroutine
+from collections import OrderedDict, defaultdict
+from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, suppress
 from typing import Any
 from urllib.parse import quote
@@ -39,26 +39,39 @@ class Cluster:
     def __init__(self, transport: Transport, routes: RouteTable, policy: RetryPolicy) -> None:
         self.routes = routes
         self.policy = policy
-        self.request_pools: dict[tuple[str, RequestClass], asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(POOL_SIZE)
-        )
+        self.transport = transport
+        self.loop: asyncio.AbstractEventLoop | None = None
+        self.switch_loop: Callable[[], None] = lambda: None
+        """Moves the client to the running event loop, or raises."""
+        self.read_names: OrderedDict[str, None] = OrderedDict()
+        """The stored names of the open streams that were read last, and have had no new producer since."""
         self.acknowledgement_times: dict[str, float] = {}
         """For each endpoint, the last `time.monotonic` at which it has acknowledged an append."""
         self.cluster_id: str | None = None
         """From the last `HEAD` response. A producer's incarnation always follows one."""
         self.resume_ticket: ResumeTicket | None = None
         """The latest one of any handle."""
+        self.is_closed = False
+        self._next_routes_time = 0.0
+        self._routes_entity_tag: str | None = None
+        self.reset_loop_state()
+
+    def reset_loop_state(self) -> None:
+        self.request_pools: dict[tuple[str, RequestClass], asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(POOL_SIZE)
+        )
         self.background_barrier_lock = asyncio.Lock()
         self.closing_tasks: set[asyncio.Task[None]] = set()
         """The tasks that close streams after their producers' `with` blocks."""
         self.pending_bindings: dict[asyncio.Task[None], str] = {}
         """The unanswered requests of producers for their incarnation, with the stream's stored name."""
-        self._transport = transport
         self._tasks: set[asyncio.Task[None]] = set()
-        self.is_closed = False
         self._is_refreshing = False
-        self._next_routes_time = 0.0
-        self._routes_entity_tag: str | None = None
+
+    def check_loop(self) -> None:
+        """Precedes each use of the state of an event loop."""
+        if asyncio.get_running_loop() is not self.loop:
+            self.switch_loop()
 
     @asynccontextmanager
     async def open_response(
@@ -85,7 +98,7 @@ class Cluster:
         upload_timeout = upload_time * min(attempt_timeout / FIRST_ATTEMPT_TIMEOUT_SECONDS, MAX_UPLOAD_FACTOR)
         head_timeout = min(attempt_timeout, self.policy.idle_timeout) + upload_timeout
         try:
-            async with self._transport.open_response(
+            async with self.transport.open_response(
                 route.url, request, head_timeout, max(head_timeout, idle_timeout)
             ) as response:
                 if not 200 <= response.status < 300:
@@ -120,19 +133,24 @@ class Cluster:
         return is_endpoint_failure(error) and not self.is_endpoint_busy(url, error)
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        """Starts a task that `close` cancels."""
+        """Starts a task that `cancel_tasks` cancels."""
         task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
 
+    def start_required_task(self, create_coroutine: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        """Starts the task again if another party cancels it, as `asyncio.run` does at its end."""
+
+        def restart_task(task: asyncio.Task[None]) -> None:
+            if task.cancelled() and not self.is_closed:
+                self.start_required_task(create_coroutine)
+
+        self.start_task(create_coroutine()).add_done_callback(restart_task)
+
     def create_successor(self) -> "Cluster":
         """Returns an open cluster with the same connections, for the requests after `cancel_tasks`."""
-        return Cluster(self._transport, self.routes, self.policy)
-
-    async def close(self) -> None:
-        await self.cancel_tasks()
-        await self._transport.close()
+        return Cluster(self.transport, self.routes, self.policy)
 
     async def cancel_tasks(self) -> None:
         """Also refuses all later requests."""

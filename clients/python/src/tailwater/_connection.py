@@ -46,6 +46,8 @@ class Connection:
         self.token = None if callable(token) else token
         self.needs_token = callable(token)
         self.token_provider = token if callable(token) else None
+        self.read_tail_offset: str | None = None
+        """The end of this handle's last finite read that reached the tail, until a producer takes it."""
         self._resume_ticket: ResumeTicket | None = None
         self._listener = listener
         self._retry_states: set[RetryState] = set()
@@ -158,7 +160,8 @@ class Connection:
                 self._set_state("disconnected")
 
     async def fetch_token(self) -> str | None:
-        """Returns the cached token, or calls the provider."""
+        """Returns the cached token, or calls the provider. Each attempt starts with it."""
+        self.cluster.check_loop()
         if self.needs_token and self.token_provider:
             try:
                 async with asyncio.timeout(self.cluster.policy.idle_timeout):

@@ -16,7 +16,7 @@ class Encoder(Protocol[T_contra]):
     def encode_value(self, value: T_contra) -> bytes:
         """Returns the body of an append. Leaves the encoder unchanged if it raises."""
 
-    def get_remainder(self) -> bytes:
+    def take_remainder(self) -> bytes:
         """Returns the bytes that follow the last value."""
 
     def merge_value(self, body: bytearray, data: bytes) -> None:
@@ -40,15 +40,16 @@ class TextEncoder:
             text, decoded_length = codecs.utf_16_le_decode(code_units, "replace", False)
             data, remainder = text.encode(), code_units[decoded_length:]
         elif data := memoryview(value).tobytes():
-            data, remainder = self.get_remainder() + data, b""
+            data, remainder = (REPLACEMENT_BYTES if self._high_surrogate else b"") + data, b""
         else:
             return b""
         check_length(data)
         self._high_surrogate = remainder
         return data
 
-    def get_remainder(self) -> bytes:
-        return REPLACEMENT_BYTES if self._high_surrogate else b""
+    def take_remainder(self) -> bytes:
+        high_surrogate, self._high_surrogate = self._high_surrogate, b""
+        return REPLACEMENT_BYTES if high_surrogate else b""
 
     def merge_value(self, body: bytearray, data: bytes) -> None:
         body += data
@@ -61,7 +62,7 @@ class MessageEncoder:
         # For a surrogate, `backslashreplace` writes a JSON escape.
         return check_length(f"[{JSON_ENCODER.encode(value)}]".encode(errors="backslashreplace"))
 
-    def get_remainder(self) -> bytes:
+    def take_remainder(self) -> bytes:
         return b""
 
     def merge_value(self, body: bytearray, data: bytes) -> None:

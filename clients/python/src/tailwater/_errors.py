@@ -6,7 +6,7 @@ from typing import Any
 import httpx
 
 from ._protocol import Closure, parse_closure
-from ._transport import Response
+from ._transport import Response, describe_proxy
 
 # The stream, or the incarnation that the request names, does not exist or is soft-deleted.
 # A proxy's 404 does not show that.
@@ -73,6 +73,6 @@ async def read_response_error(response: Response) -> ResponseError:
             return build_response_error(response.status, response.headers, json.loads(body))
     problem = {
         "code": response.headers.get("stream-error-code", "http_error"),
-        "detail": f"status {response.status}",
+        "detail": f"status {response.status}{describe_proxy(response.proxy_host)}",
     }
     return build_response_error(response.status, response.headers, problem)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Any, ParamSpec, TypeVar
+from weakref import WeakSet
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -13,8 +14,15 @@ T = TypeVar("T")
 MAX_THREAD_COUNT = 32
 
 
-class ClientThread(threading.Thread):
-    """A thread that the calls of a blocking client may depend on."""
+# The threads that the calls of a blocking client may depend on.
+client_threads: WeakSet[threading.Thread] = WeakSet()
+
+
+def create_client_thread(run_thread: Callable[[], None], name: str) -> threading.Thread:
+    # gevent may replace this class after the import of this module, so it has no subclass here.
+    thread = threading.Thread(target=run_thread, name=name, daemon=True)
+    client_threads.add(thread)
+    return thread
 
 
 class DaemonExecutor(ThreadPoolExecutor):
@@ -30,7 +38,7 @@ class DaemonExecutor(ThreadPoolExecutor):
         future: Future[T] = Future()
         with self._calls_lock:
             if self._thread_count < MAX_THREAD_COUNT:
-                ClientThread(target=self._run_calls, name="tailwater-executor", daemon=True).start()
+                create_client_thread(self._run_calls, "tailwater-executor").start()
                 self._thread_count += 1
             self._calls.append((future, partial(function, *args, **kwargs)))
         return future

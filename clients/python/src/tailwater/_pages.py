@@ -9,6 +9,7 @@ from urllib.parse import urlencode
 
 from ._barriers import complete_barriers
 from ._connection import Connection
+from ._continuation import record_read
 from ._protocol import (
     JSON_CONTENT_TYPE,
     CloseReason,
@@ -92,6 +93,8 @@ async def fetch_page(
             "stream-up-to-date" in headers,
             closure.close_reason if "stream-closed" in headers else None,
         )
+        if not page.close_reason:
+            record_read(connection, page.offset if page.is_up_to_date else None)
         return page, parse_media_type(headers.get("content-type", ""))
 
     await complete_barriers(connection, connection.name)

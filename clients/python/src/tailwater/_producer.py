@@ -11,6 +11,7 @@ that was requested before the cancellation counts as the last of those values.
 """
 
 import asyncio
+import concurrent.futures
 import math
 import time
 import uuid
@@ -30,12 +31,15 @@ from ._barriers import (
     remove_barrier,
     start_barrier,
 )
-from ._batcher import Append, AppendHead, Batcher
+from ._batcher import Append, AppendHead
 from ._callers import CallerTasks
+from ._cluster import logger
 from ._connection import Connection
+from ._continuation import Continuation
 from ._encoding import Encoder
 from ._errors import ResponseError, TailwaterError
 from ._incarnation import fetch_incarnation
+from ._lifecycle import Lifecycle
 from ._protocol import (
     CloseReason,
     Closure,
@@ -80,6 +84,17 @@ def build_cancellation_error() -> TailwaterError:
     return TailwaterError(CANCELLED_CODE, detail)
 
 
+def select_close_reason(error: BaseException | None) -> CloseReason:
+    """Returns the reason for a `with` block that has ended with `error`."""
+    if isinstance(error, BaseExceptionGroup):
+        return "failed" if "failed" in map(select_close_reason, error.exceptions) else "cancelled"
+    if isinstance(error, SystemExit):
+        return "failed" if error.code else "cancelled"
+    if isinstance(error, Exception) and not isinstance(error, concurrent.futures.CancelledError):
+        return "failed"
+    return "completed" if error is None else "cancelled"
+
+
 class AsyncProducer(Generic[T]):
     """Appends values in the order of the calls, each atomically and exactly once.
 
@@ -90,7 +105,7 @@ class AsyncProducer(Generic[T]):
     def __init__(
         self,
         connection: Connection,
-        batcher: Batcher,
+        lifecycle: Lifecycle,
         content_type: str,
         encoder: Encoder[T],
         identity: ProducerIdentity | None,
@@ -99,7 +114,7 @@ class AsyncProducer(Generic[T]):
     ) -> None:
         self.acknowledged_offset: str | None = None
         """The position after the last acknowledged append."""
-        self._batcher = batcher
+        self._lifecycle, self._batcher = lifecycle, lifecycle.batcher
         self._encoder = encoder
         self._identity = identity or ProducerIdentity(uuid.uuid4().hex, 0)
         # Set until an explicit identity has claimed its epoch.
@@ -125,6 +140,10 @@ class AsyncProducer(Generic[T]):
         # Each future completes when `_acknowledged_count` reaches its number, or the producer fails.
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
+        # Whether a call has raised `_error`, or the loss of the unacknowledged values has been logged.
+        self._is_loss_reported = False
+        # Set from the first value until it may be sent, if this producer follows a read.
+        self._continuation: Continuation | None = None
         self._skips_refused_values = skips_refused_values
         # Without that option, the error of all values after a refused one.
         self._gap_error: TailwaterError | None = None
@@ -144,9 +163,42 @@ class AsyncProducer(Generic[T]):
         self._stream_producers = register_producer(get_stored_name(connection.name), self)
         # The stream may be replaced before the first value. Without a running loop, the first request binds.
         with suppress(RuntimeError):
-            self._loop = asyncio.get_running_loop()
+            self._enter_loop()
             if not self._is_bound:
                 self._start_binding()
+        lifecycle.producers.add(self)
+
+    def __del__(self) -> None:
+        # The constructor may have raised.
+        if hasattr(self, "_stream_producers"):
+            self._report_loss()
+
+    def _enter_loop(self) -> None:
+        self._lifecycle.cluster.check_loop()
+        self._loop = self._lifecycle.cluster.loop
+
+    def _has_pending_values(self) -> bool:
+        return bool(self._appends) and not self._error
+
+    def _end_values(self) -> None:
+        if not self._error:
+            self._enqueue_bytes(self._encoder.take_remainder())
+
+    def _report_loss(self) -> None:
+        """Reports the unacknowledged values, unless a caller has their error or has excluded them."""
+        if not self._appends or self._is_loss_reported or self._has_excluded_values():
+            return
+        self._is_loss_reported = True
+        cause = repr(self._error) if self._error else "the program or its event loop has ended"
+        self._lifecycle.record_loss(
+            f"stream {self._head.connection.name!r} may lack the values that were submitted after "
+            f"{self.acknowledged_offset or 'the start of their producer'}: {cause}"
+        )
+
+    def _raise_error(self) -> None:
+        if self._error:
+            self._is_loss_reported = True
+            raise self._error
 
     async def append(self, value: T) -> str | None:
         """Returns when `value` and all earlier values are durable, with an offset at or after its end."""
@@ -195,8 +247,9 @@ class AsyncProducer(Generic[T]):
     async def close(self, reason: CloseReason = "completed") -> Closure:
         """Flushes, and then closes the stream."""
         if not self._is_closing:
+            self._enter_loop()
             self._is_closing = True
-            self._enqueue_bytes(self._encoder.get_remainder())
+            self._enqueue_bytes(self._encoder.take_remainder())
         try:
             await self._wait_for_count(self._append_count)
         finally:
@@ -243,7 +296,7 @@ class AsyncProducer(Generic[T]):
         return self._parse_own_closure(append.response_headers)
 
     def _start_closure(self) -> None:
-        self._loop = asyncio.get_running_loop()
+        self._enter_loop()
         self._closure_count += 1
 
     def _finish_closure(self) -> None:
@@ -299,22 +352,20 @@ class AsyncProducer(Generic[T]):
             if self._has_excluded_values() and not task.cancelled():
                 task.exception()
 
+        self._start_closure()
         # A cancellation must not skip the closure, and a cancel scope of anyio cancels every `await`.
         task = asyncio.create_task(self._close_after_block(error))
         closing_tasks = self._head.connection.cluster.closing_tasks
         closing_tasks.add(task)
         task.add_done_callback(closing_tasks.discard)
-        self._start_closure()
         task.add_done_callback(finish_block)
         await self._wait_as_caller(asyncio.shield(task))
 
     async def _close_after_block(self, error: BaseException | None) -> None:
-        reason: CloseReason = "completed"
-        if error is not None:
-            reason = "failed" if isinstance(error, Exception) else "cancelled"
+        reason, was_reported = select_close_reason(error), self._is_loss_reported
         try:
             await self.close(reason)
-        except TailwaterError:
+        except TailwaterError as close_error:
             if self._has_refused_value() or (self._gap_error and not self._error):
                 with suppress(TailwaterError):
                     await self._wait_for_closure(
@@ -323,6 +374,10 @@ class AsyncProducer(Generic[T]):
             # The body's exception is the cause, so it takes precedence over an error of `close`.
             if error is None:
                 raise
+            if self._appends and not was_reported and not self._has_excluded_values():
+                logger.warning(
+                    "stream %r may lack submitted values: %r", self._head.connection.name, close_error
+                )
 
     def _has_refused_value(self) -> bool:
         """Whether the refusal of one append has failed the producer. Its sequence number is then unused."""
@@ -334,8 +389,10 @@ class AsyncProducer(Generic[T]):
         return isinstance(self._error, TailwaterError) and self._error.code == CANCELLED_CODE
 
     def _enqueue_value(self, value: T) -> None:
-        if self._error:
-            raise self._error
+        self._raise_error()
+        self._enter_loop()
+        if self._lifecycle.is_closing:
+            raise TailwaterError("client_closed", "the client is closed")
         if self._is_closing:
             raise TailwaterError("producer_closed", "close has been called on this producer")
         if self._gap_error:
@@ -360,12 +417,13 @@ class AsyncProducer(Generic[T]):
             if data:
                 self._encoder.merge_value(appends[-1].body, data)
         elif data:
+            if self._append_count == 0:
+                self._continuation = Continuation.take_read(self._head.connection)
+                if not self._can_send():
+                    self._head.connection.cluster.start_required_task(self._prepare_first_append)
             appends.append(Append(self._head, self._append_count, data, self._outcome_callback))
             self._append_count += 1
-            if self._append_count == 1:
-                self._loop = asyncio.get_running_loop()
-                if not self._can_send():
-                    self._head.connection.cluster.start_task(self._prepare_first_append())
+            self._lifecycle.watch_values()
             self._start_appends()
 
     def _start_binding(self) -> asyncio.Task[None]:
@@ -373,7 +431,7 @@ class AsyncProducer(Generic[T]):
         connection = self._head.connection
 
         def remove_task(task: asyncio.Task[None]) -> None:
-            del connection.cluster.pending_bindings[task]
+            connection.cluster.pending_bindings.pop(task, None)
             # After a failure, the first request repeats the binding and reports its error.
             if not task.cancelled():
                 task.exception()
@@ -388,6 +446,11 @@ class AsyncProducer(Generic[T]):
         connection = self._head.connection
         incarnation = await fetch_incarnation(connection, connection.name, "producer")
         await complete_pending_barriers(connection, connection.name, is_binding=True)
+        await self._adopt_incarnation(incarnation)
+
+    async def _adopt_incarnation(self, incarnation: Incarnation) -> None:
+        """Only before the first attempt. The barrier of a cancelled call then needs the same index."""
+        connection = self._head.connection
         await poll_until(lambda: not self._head.tentative_cancellation, math.inf)
         self._set_incarnation(incarnation)
         if barrier := self._head.cancellation_barrier:
@@ -404,7 +467,7 @@ class AsyncProducer(Generic[T]):
         self._head.set_headers(self._head.headers | condition)
 
     def _can_send(self) -> bool:
-        return self._is_bound and not self._claim_header
+        return self._is_bound and not self._claim_header and not self._continuation
 
     async def _complete_binding(self) -> None:
         if self._error and not self._is_bound:
@@ -423,7 +486,14 @@ class AsyncProducer(Generic[T]):
             await self._complete_binding()
             if self._claim_header:
                 await self._claim_epoch()
+            if self._continuation and not self._error:
+                incarnation_id, body = self._head.headers["stream-incarnation"], self._appends[0].body
+                if incarnation := await self._continuation.fence_stream(incarnation_id, body):
+                    await self._adopt_incarnation(incarnation)
+                self._continuation = None
         except asyncio.CancelledError:
+            if not self._head.connection.cluster.is_closed:
+                raise
             self._record_failure(TailwaterError("producer_closed", "a request was cancelled"))
         except Exception as error:
             self._record_failure(error)
@@ -432,8 +502,8 @@ class AsyncProducer(Generic[T]):
 
     async def _wait_for_count(self, acknowledged_count: int) -> str | None:
         while self._acknowledged_count < acknowledged_count:
-            if self._error:
-                raise self._error
+            self._raise_error()
+            self._enter_loop()
             future: asyncio.Future[None] = asyncio.Future()
             self._waiters.append((acknowledged_count, future))
             await self._wait_as_caller(future)
@@ -560,6 +630,8 @@ class AsyncProducer(Generic[T]):
     def _record_failure(self, error: Exception) -> None:
         self._error = error
         self._stop_renewals()
+        if self._continuation:
+            self._continuation.restore_read()
         for append in self._appends:
             append.is_abandoned = True
         self._start_cancellation_barrier()
@@ -582,6 +654,7 @@ class AsyncProducer(Generic[T]):
             if acknowledged_count > self._acknowledged_count and not self._error:
                 self._waiters.append((acknowledged_count, future))
             elif not future.cancelled():
+                self._is_loss_reported |= acknowledged_count > self._acknowledged_count
                 future.set_result(None)
 
     def _parse_own_closure(self, headers: Mapping[str, str]) -> Closure:

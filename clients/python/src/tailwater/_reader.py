@@ -18,6 +18,7 @@ from urllib.parse import urlencode
 
 from ._barriers import complete_barriers
 from ._connection import Connection
+from ._continuation import record_read
 from ._errors import TailwaterError
 from ._protocol import CloseReason, InvalidResponseError, build_stream_path, rewind_offset
 from ._retry import ATTEMPT_ERRORS, ReaderActivity, RetryState
@@ -112,6 +113,8 @@ async def read_chunks(
                         connection.record_success(state)
                         query["offset"] = control["streamNextOffset"]
                         reason = parse_close_reason(control)
+                        if not (live or reason):
+                            record_read(connection, query["offset"] if control.get("upToDate") else None)
                         yield decode_chunk(Chunk(payloads, query["offset"], reason))
                         if reason or (not live and control.get("upToDate")):
                             return

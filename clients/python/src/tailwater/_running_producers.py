@@ -6,6 +6,8 @@ producers' loops iterate, and then waits for the values that the producers have 
 """
 
 import asyncio
+import atexit
+import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -34,6 +36,8 @@ class RunningProducer(Protocol):
 
     def _record_tentative_cancellation(self) -> None: ...
 
+    def _report_loss(self) -> None: ...
+
 
 # Each producer keeps the set of its stream alive.
 producers_by_name: WeakValueDictionary[str, WeakSet[RunningProducer]] = WeakValueDictionary()
@@ -43,6 +47,27 @@ blocking_calls: list[tuple[asyncio.AbstractEventLoop, asyncio.AbstractEventLoop]
 registry_lock = threading.RLock()
 
 
+def forget_inherited_producers() -> None:
+    """The parent of a forked process runs them, and one of its threads may have held the lock."""
+    global registry_lock
+    registry_lock = threading.RLock()
+    producers_by_name.clear()
+    blocking_calls.clear()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=forget_inherited_producers)
+
+
+@atexit.register
+def report_losses() -> None:
+    """Covers the producers of an event loop that has stopped without cancelling its tasks."""
+    with registry_lock:
+        producers = [producer for producers in producers_by_name.values() for producer in producers]
+    for producer in producers:
+        producer._report_loss()
+
+
 def register_producer(stored_name: str, producer: RunningProducer) -> WeakSet[RunningProducer]:
     """`producer` must keep a reference to the result."""
     new_producers: WeakSet[RunningProducer] = WeakSet()
@@ -50,6 +75,11 @@ def register_producer(stored_name: str, producer: RunningProducer) -> WeakSet[Ru
         producers = producers_by_name.setdefault(stored_name, new_producers)
         producers.add(producer)
     return producers
+
+
+def count_earlier_appends(stored_name: str) -> dict[RunningProducer, int]:
+    with registry_lock:
+        return {producer: producer._append_count for producer in producers_by_name.get(stored_name, ())}
 
 
 def list_producer_names(prefix: str) -> list[str]:

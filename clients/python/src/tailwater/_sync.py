@@ -1,12 +1,11 @@
 """The blocking API. It runs the asyncio API in a background thread, so appends proceed between calls."""
 
 import asyncio
-import concurrent.futures
 import ssl
 import threading
+from collections import OrderedDict
 from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Mapping, Sequence
-from contextlib import nullcontext, suppress
-from queue import SimpleQueue
+from functools import partial
 from types import EllipsisType, TracebackType
 from typing import Any, Generic, Self, TypeVar, Unpack
 
@@ -14,110 +13,44 @@ import httpx
 
 from ._client import AsyncClient, AsyncStream
 from ._connection import ConnectionListener, ConnectionState
-from ._errors import TailwaterError
-from ._executor import ClientThread, DaemonExecutor
+from ._executor import client_threads
 from ._feeds import Feed, FeedOptions
+from ._loop_thread import LoopOwner, LoopThread, register_worker_exit
 from ._pages import Page, PageOptions
 from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import DEFAULT_CONTENT_TYPE, CloseReason, Closure, MetadataPatch, StreamInfo
 from ._reader import Chunk
 from ._retry import RetryPolicy
-from ._running_producers import record_blocking_call
 from ._tails import TailEvent
 
 T = TypeVar("T")
 
 
-class Operation(Generic[T]):
-    """A call that runs as a task. A `concurrent.futures.Future` has a lock that could block the loop."""
-
-    def __init__(self, start_operation: Callable[[], Awaitable[T]]) -> None:
-        self.finished_tasks: SimpleQueue[asyncio.Task[T]] = SimpleQueue()
-        self._start_operation = start_operation
-
-    def start_task(self) -> None:
-        async def await_operation() -> T:
-            return await self._start_operation()
-
-        self._task = asyncio.create_task(await_operation())
-        self._task.add_done_callback(self.finished_tasks.put)
-
-    def cancel_task(self) -> None:
-        self._task.cancel()
+def build_idle_chunk(chunk: Chunk[Any]) -> Chunk[Any] | None:
+    return None if chunk.close_reason else Chunk(chunk.data[:0], chunk.offset, None)
 
 
-class LoopThread:
-    """An event loop in a daemon thread.
+def create_idle_event_builder() -> Callable[[TailEvent], TailEvent | None]:
+    """An idle event repeats the offset of any unfinished stream."""
+    idle_events: OrderedDict[str, TailEvent] = OrderedDict()
 
-    A finalizer or a signal handler can call the client in any thread, also in the middle of another call.
-    """
+    def build_idle_event(event: TailEvent) -> TailEvent | None:
+        if event.close_reason or event.error:
+            idle_events.pop(event.name, None)
+        else:
+            idle_events[event.name] = TailEvent(event.name, event.data[:0], event.offset)
+        return next(iter(idle_events.values()), None)
 
-    def __init__(self) -> None:
-        self._loop = asyncio.new_event_loop()
-        self._loop.set_default_executor(DaemonExecutor())
-        self._stop_event = asyncio.Event()
-        self._lock = threading.RLock()
-        self._is_stopped = False
-        self._thread = ClientThread(target=self._run_loop, name="tailwater", daemon=True)
-        self._thread.start()
-
-    def _run_loop(self) -> None:
-        # On exit, the runner cancels the remaining tasks and closes the remaining readers.
-        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
-            runner.run(self._stop_event.wait())
-
-    @property
-    def is_running(self) -> bool:
-        """Also false in a forked process, which does not inherit the thread."""
-        return not self._is_stopped and self._thread.is_alive()
-
-    def start_operation(self, start_operation: Callable[[], Awaitable[T]]) -> Operation[T]:
-        operation = Operation(start_operation)
-        with self._lock if threading.current_thread() is not self._thread else nullcontext():
-            if not self.is_running:
-                raise TailwaterError("client_closed", "the client is closed, or was created before a fork")
-            self._loop.call_soon_threadsafe(operation.start_task)
-        return operation
-
-    def run_operation(self, start_operation: Callable[[], Awaitable[T]], *, is_closure: bool = False) -> T:
-        """The event loop cannot wait for itself. In its thread, this raises, but first starts a closure."""
-        if threading.current_thread() is self._thread:
-            if is_closure:
-                self.start_operation(start_operation)
-            effect = "continues in the background" if is_closure else "has no effect"
-            detail = f"a finalizer or callback in the client's own thread cannot wait, so this call {effect}"
-            raise TailwaterError("called_from_client_thread", detail)
-        with record_blocking_call(self._loop):
-            operation = self.start_operation(start_operation)
-            try:
-                task = operation.finished_tasks.get()
-            except BaseException:
-                # Stops the operation after a `KeyboardInterrupt`. The loop may be closed by then.
-                with suppress(RuntimeError):
-                    self._loop.call_soon_threadsafe(operation.cancel_task)
-                raise
-        if task.cancelled():
-            raise concurrent.futures.CancelledError
-        return task.result()
-
-    def iterate_items(self, source: AsyncGenerator[T, None]) -> Generator[T, None, None]:
-        # The event loop closes `source` when this generator releases it.
-        while item := self.run_operation(lambda: anext(source, None)):
-            yield item
-
-    def stop_loop(self) -> None:
-        with self._lock:
-            self._is_stopped = True
-        self._loop.call_soon_threadsafe(self._stop_event.set)
-        self._thread.join()
+    return build_idle_event
 
 
 class Producer(Generic[T]):
     """The blocking form of `AsyncProducer`."""
 
-    def __init__(self, producer: AsyncProducer[T], thread: LoopThread) -> None:
-        self._producer = producer
-        self._start_operation, self._run_operation = thread.start_operation, thread.run_operation
+    def __init__(self, producer: AsyncProducer[T], owner: LoopOwner) -> None:
+        self._producer, self._owner = producer, owner
+        self._start_operation, self._run_operation = owner.thread.start_operation, owner.thread.run_operation
+        register_worker_exit()
 
     @property
     def acknowledged_offset(self) -> str | None:
@@ -129,7 +62,10 @@ class Producer(Generic[T]):
 
     def submit(self, value: T) -> None:
         """Queues `value`. This is no acknowledgement: call `flush` or `close` for that."""
-        self._run_operation(lambda: self._producer.submit(value))
+        if self._owner.thread.is_exiting:
+            self.append(value)
+        else:
+            self._run_operation(lambda: self._producer.submit(value))
 
     def flush(self) -> str | None:
         return self._run_operation(self._producer.flush)
@@ -145,18 +81,18 @@ class Producer(Generic[T]):
         self, error_type: type[BaseException] | None, error: BaseException | None, _: TracebackType | None
     ) -> None:
         # The garbage collector leaves the block of an abandoned generator in whichever thread allocates.
-        can_wait = not isinstance(threading.current_thread(), ClientThread)
+        can_wait = threading.current_thread() not in client_threads
         execute_operation = self._run_operation if can_wait else self._start_operation
         execute_operation(lambda: self._producer.__aexit__(error_type, error, None))
 
 
 class Stream:
-    """The blocking form of `AsyncStream`."""
+    """The blocking form of `AsyncStream`. An idle live reader yields a chunk with empty `data` every 2 s."""
 
-    def __init__(self, stream: AsyncStream, thread: LoopThread) -> None:
+    def __init__(self, stream: AsyncStream, owner: LoopOwner) -> None:
         self.name = stream.name
         self._stream = stream
-        self._thread = thread
+        self._owner, self._thread = owner, owner.thread
 
     @property
     def connection_state(self) -> ConnectionState:
@@ -253,20 +189,25 @@ class Stream:
         async def create_in_loop() -> AsyncProducer[T]:
             return create_producer()
 
-        return Producer(self._thread.run_operation(create_in_loop), self._thread)
+        return Producer(self._thread.run_operation(create_in_loop), self._owner)
+
+    def _iterate_chunks(
+        self, source: AsyncGenerator[Chunk[T], None], live: bool
+    ) -> Generator[Chunk[T], None, None]:
+        return self._owner.iterate_items(source, build_idle_chunk if live else lambda _: None)
 
     def read_bytes(
         self, offset: str | int = "-1", *, live: bool = True
     ) -> Generator[Chunk[bytes], None, None]:
-        return self._thread.iterate_items(self._stream.read_bytes(offset, live=live))
+        return self._iterate_chunks(self._stream.read_bytes(offset, live=live), live)
 
     def read_text(self, offset: str | int = "-1", *, live: bool = True) -> Generator[Chunk[str], None, None]:
-        return self._thread.iterate_items(self._stream.read_text(offset, live=live))
+        return self._iterate_chunks(self._stream.read_text(offset, live=live), live)
 
     def read_messages(
         self, offset: str | int = "-1", *, live: bool = True
     ) -> Generator[Chunk[list[Any]], None, None]:
-        return self._thread.iterate_items(self._stream.read_messages(offset, live=live))
+        return self._iterate_chunks(self._stream.read_messages(offset, live=live), live)
 
     def read_byte_page(self, **options: Unpack[PageOptions]) -> Page[bytes]:
         return self._thread.run_operation(lambda: self._stream.read_byte_page(**options))
@@ -279,7 +220,7 @@ class Stream:
 
 
 class Client:
-    """The blocking form of `AsyncClient`. Threads may share it; create it after any `fork`."""
+    """The blocking form of `AsyncClient`. Threads, greenlets and forked processes may share it."""
 
     def __init__(
         self,
@@ -292,51 +233,80 @@ class Client:
         is_endpoint_allowed: Callable[[str], bool] | None = None,
     ) -> None:
         async_token = (lambda name: asyncio.to_thread(token, name)) if callable(token) else token
-        self._client = AsyncClient(
-            endpoints,
+        self._create_client = partial(
+            AsyncClient,
+            list(endpoints),
             token=async_token,
             policy=policy,
             http_client=http_client,
             ssl_context=ssl_context,
             is_endpoint_allowed=is_endpoint_allowed,
         )
-        self._thread = LoopThread()
+        # The connections of an `http_client` would be shared with the parent.
+        self._restarts_after_fork = http_client is None
+        self._session = self._start_session()
+
+    def _start_session(self) -> tuple[AsyncClient, LoopOwner]:
+        client = self._create_client()
+        return client, LoopOwner(LoopThread(client._lifecycle))
+
+    def _get_session(self) -> tuple[AsyncClient, LoopOwner]:
+        """A forked process gets its own connections and thread."""
+        if self._session[1].thread.is_inherited and self._restarts_after_fork:
+            self._session = self._start_session()
+        return self._session
+
+    def _run_operation(self, start_operation: Callable[[AsyncClient], Awaitable[T]]) -> T:
+        client, owner = self._get_session()
+        return owner.thread.run_operation(lambda: start_operation(client))
 
     def get_stream(self, name: str, *, on_connection_state: ConnectionListener | None = None) -> Stream:
         """Returns a handle, without sending a request. The background thread calls `on_connection_state`."""
-        return Stream(self._client.get_stream(name, on_connection_state=on_connection_state), self._thread)
+        client, owner = self._get_session()
+        return Stream(client.get_stream(name, on_connection_state=on_connection_state), owner)
 
     def list_streams(
         self, prefix: str = "", *, after: str | None = None, page_size: int = 1000
     ) -> Generator[StreamInfo, None, None]:
-        return self._thread.iterate_items(self._client.list_streams(prefix, after=after, page_size=page_size))
+        client, owner = self._get_session()
+        return owner.iterate_items(client.list_streams(prefix, after=after, page_size=page_size))
 
     def tail_streams(self, offsets: Mapping[str, str | int]) -> Generator[TailEvent, None, None]:
-        return self._thread.iterate_items(self._client.tail_streams(offsets))
+        """While all streams are idle, yields an event with empty `data` every 2 s."""
+        client, owner = self._get_session()
+        return owner.iterate_items(client.tail_streams(offsets), create_idle_event_builder())
 
     def list_newest_streams(self, prefix: str, *, limit: int = 1000) -> list[StreamInfo]:
-        return self._thread.run_operation(lambda: self._client.list_newest_streams(prefix, limit=limit))
+        return self._run_operation(lambda client: client.list_newest_streams(prefix, limit=limit))
 
     def purge_prefix(self, prefix: str) -> None:
-        self._thread.run_operation(lambda: self._client.purge_prefix(prefix))
+        self._run_operation(lambda client: client.purge_prefix(prefix))
 
     def create_feed(self, feed_id: str, **options: Unpack[FeedOptions]) -> Feed:
-        return self._thread.run_operation(lambda: self._client.create_feed(feed_id, **options))
+        return self._run_operation(lambda client: client.create_feed(feed_id, **options))
 
     def list_feeds(self) -> list[Feed]:
-        return self._thread.run_operation(self._client.list_feeds)
+        return self._run_operation(AsyncClient.list_feeds)
 
     def delete_feed(self, feed_id: str) -> None:
-        self._thread.run_operation(lambda: self._client.delete_feed(feed_id))
+        self._run_operation(lambda client: client.delete_feed(feed_id))
 
-    def close(self) -> None:
-        """Closes the connections, and cancels the calls of other threads. Flush the producers first."""
-        if self._thread.is_running:
-            self._thread.run_operation(self._client.close)
-            self._thread.stop_loop()
+    def close(self, *, timeout_seconds: float | None = None) -> None:
+        """Like `AsyncClient.close`. It then cancels the remaining calls of other threads."""
+        self._stop_session(lambda client: client.close(timeout_seconds=timeout_seconds))
+
+    def _stop_session(self, close_client: Callable[[AsyncClient], Awaitable[None]]) -> None:
+        self._restarts_after_fork = False
+        client, owner = self._session
+        if owner.thread.is_running:
+            try:
+                owner.thread.run_operation(lambda: close_client(client))
+            finally:
+                if client._lifecycle.is_closing:
+                    owner.thread.stop_loop()
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
+        self._stop_session(lambda client: client.__aexit__(None, error, None))

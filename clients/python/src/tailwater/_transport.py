@@ -6,7 +6,6 @@ import math
 import socket
 import ssl
 import struct
-import urllib.request
 from collections import Counter
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
@@ -18,6 +17,8 @@ import httpx
 from aiohttp.abc import AbstractStreamWriter
 from aiohttp.http import StreamWriter
 from yarl import URL
+
+from ._proxies import ProxySettings
 
 # The unsent bytes of a smaller body are not worth the CPU time of an `UploadPayload`.
 MIN_UPLOAD_PAYLOAD_BYTES = 4096
@@ -62,9 +63,15 @@ class Response:
     headers: Mapping[str, str]
     """Names are case-insensitive."""
     chunks: AsyncIterator[bytes]
+    proxy_host: str | None = None
+    """Set if the request went through the environment's forward proxy."""
 
     async def read_body(self) -> bytes:
         return b"".join([chunk async for chunk in self.chunks])
+
+
+def describe_proxy(proxy_host: str | None) -> str:
+    return f" through the environment's proxy {proxy_host}" if proxy_host else ""
 
 
 class UploadPayload(aiohttp.BytesIOPayload):
@@ -89,14 +96,25 @@ class UploadPayload(aiohttp.BytesIOPayload):
                 duplicate.shutdown(socket.SHUT_RDWR)
 
 
+async def prevent_resend(
+    request: aiohttp.ClientRequest, send_request: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    """After these errors, aiohttp would repeat a `PUT`, and hide that its outcome is unknown."""
+    try:
+        return await send_request(request)
+    except aiohttp.ClientConnectorError:
+        raise
+    except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError) as error:
+        raise aiohttp.ClientConnectionError(str(error)) from error
+
+
 class AiohttpTransport:
     """The default transport. journal/python-client.md compares the libraries."""
 
     def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
         self._ssl_context = ssl_context or httpx.create_ssl_context()
-        self._proxies = urllib.request.getproxies()
-        self._sessions: dict[str, aiohttp.ClientSession] = {}
-        self._request_counts: Counter[aiohttp.ClientSession] = Counter()
+        self._proxies = ProxySettings()
+        self._pools: dict[asyncio.AbstractEventLoop, SessionPool] = {}
 
     @asynccontextmanager
     async def open_response(
@@ -104,7 +122,8 @@ class AiohttpTransport:
     ) -> AsyncIterator[Response]:
         """`head_timeout` limits the time until the response's head, and `idle_timeout` each later read."""
         url = URL(base_url + request.target, encoded=True)
-        session = self._acquire_session(base_url)
+        proxy, pool = self._proxies.select_proxy(base_url), self._get_pool()
+        proxy_host, session = proxy.host if proxy else None, pool.acquire_session(base_url)
         is_upload = len(request.body) >= MIN_UPLOAD_PAYLOAD_BYTES
         upload = UploadPayload(io.BytesIO(request.body)) if is_upload else None
         try:
@@ -114,7 +133,7 @@ class AiohttpTransport:
                     url,
                     headers=request.headers,
                     data=upload or request.body or None,
-                    proxy=self._select_proxy(url) if self._proxies else None,
+                    proxy=proxy,
                     timeout=aiohttp.ClientTimeout(
                         sock_read=None if math.isinf(idle_timeout) else idle_timeout
                     ),
@@ -125,40 +144,62 @@ class AiohttpTransport:
                 )
             upload = None
             async with response:
-                yield Response(response.status, response.headers, response.content.iter_any())
+                yield Response(response.status, response.headers, response.content.iter_any(), proxy_host)
         except (aiohttp.ClientError, OSError) as error:
-            if isinstance(error, TimeoutError) and self._sessions.get(base_url) is session:
+            if isinstance(error, TimeoutError):
                 # The session's idle connections may be silent too, as after the loss of a NAT table.
-                del self._sessions[base_url]
+                pool.retire_session(base_url, session)
             # The `repr` of an aiohttp error can include the request's Authorization header.
-            raise NetworkError(f"{url.host}:{url.port}: {type(error).__name__} {error}") from error
+            destination = f"{url.host}:{url.port}{describe_proxy(proxy_host)}"
+            cause = f"status {error.status}" if isinstance(error, aiohttp.ClientHttpProxyError) else error
+            raise NetworkError(f"{destination}: {type(error).__name__} {cause}") from error
         finally:
             # aiohttp does not reuse the connection of a request without a response.
             if upload:
                 upload.discard_unsent_bytes()
-            await self._release_session(base_url, session)
+            await pool.release_session(base_url, session)
 
-    def _acquire_session(self, base_url: str) -> aiohttp.ClientSession:
+    def _get_pool(self) -> "SessionPool":
+        if (loop := asyncio.get_running_loop()) not in self._pools:
+            self._pools = {key: pool for key, pool in self._pools.items() if not key.is_closed()}
+            self._pools[loop] = SessionPool(self._ssl_context)
+        return self._pools[loop]
+
+    async def close_connections(self) -> None:
+        """Closes those of the running event loop."""
+        if pool := self._pools.pop(asyncio.get_running_loop(), None):
+            await pool.close()
+
+    close = close_connections
+
+
+class SessionPool:
+    """One event loop's session for each endpoint."""
+
+    def __init__(self, ssl_context: ssl.SSLContext) -> None:
+        self._ssl_context = ssl_context
+        self._sessions: dict[str, aiohttp.ClientSession] = {}
+        self._request_counts: Counter[aiohttp.ClientSession] = Counter()
+
+    def acquire_session(self, base_url: str) -> aiohttp.ClientSession:
         if base_url not in self._sessions:
             # Each reader holds a connection, so a limit would let readers block producers.
             connector = aiohttp.TCPConnector(limit=0, ssl=self._ssl_context)
-            self._sessions[base_url] = aiohttp.ClientSession(connector=connector)
-            # aiohttp would repeat a PUT whose connection closes, and hide that its outcome is unknown.
-            self._sessions[base_url]._retry_connection = False
+            self._sessions[base_url] = aiohttp.ClientSession(
+                connector=connector, middlewares=[prevent_resend]
+            )
         self._request_counts[self._sessions[base_url]] += 1
         return self._sessions[base_url]
 
-    async def _release_session(self, base_url: str, session: aiohttp.ClientSession) -> None:
+    def retire_session(self, base_url: str, session: aiohttp.ClientSession) -> None:
+        if self._sessions.get(base_url) is session:
+            del self._sessions[base_url]
+
+    async def release_session(self, base_url: str, session: aiohttp.ClientSession) -> None:
         self._request_counts[session] -= 1
         if self._request_counts[session] == 0 and self._sessions.get(base_url) is not session:
             del self._request_counts[session]
             await session.close()
-
-    def _select_proxy(self, url: URL) -> str | None:
-        """aiohttp's `trust_env` would use a thread for each request."""
-        if urllib.request.proxy_bypass(f"{url.host}:{url.port}"):
-            return None
-        return self._proxies.get(url.scheme) or self._proxies.get("all")
 
     async def close(self) -> None:
         for session in list(self._request_counts):
@@ -190,6 +231,9 @@ class HttpxTransport:
             raise
         except (httpx.RequestError, OSError) as error:
             raise NetworkError(f"{url.netloc.decode()}: {error!r}") from error
+
+    async def close_connections(self) -> None:
+        """httpx cannot close them without closing the application's client."""
 
     async def close(self) -> None:
         await self._http_client.aclose()
