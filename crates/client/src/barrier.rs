@@ -168,8 +168,8 @@ impl PendingBarrier {
 impl Stream {
     /// Excludes the unanswered appends of all producers that have stopped, in any process. Returns the tail.
     ///
-    /// Call it before you read a stream in order to continue the work of another process. Producers that are
-    /// still running repeat their appends, and do not fail. The token must allow writing.
+    /// A producer that follows a read does this by itself, but then fails with `stale_read` if it comes too late.
+    /// Producers that are still running repeat their appends, and do not fail. The token must allow writing.
     pub async fn fence_appends(&self) -> Result<OffsetToken, ClientError> {
         self.send_barrier(self.fetch_incarnation().await?).await
     }
@@ -207,7 +207,7 @@ impl Stream {
     }
 
     /// Excludes the attempts with the barrier index of `incarnation` or a lower one.
-    async fn send_barrier(&self, incarnation: Incarnation) -> Result<OffsetToken, ClientError> {
+    pub(crate) async fn send_barrier(&self, incarnation: Incarnation) -> Result<OffsetToken, ClientError> {
         let mut request = self.build_request(Method::POST);
         request.set_header("stream-barrier", incarnation.barrier_index.saturating_add(1))?;
         self.send_to_incarnation(request, incarnation).await?.get_next_offset()

@@ -14,11 +14,12 @@ use hyper::body::{Body, Incoming};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tailwater_types::StreamName;
 use tokio::time::{Instant, timeout};
 
 use crate::authorization::Authorization;
+use crate::continuation::ReadNames;
 use crate::endpoint::Endpoint;
 use crate::error::ClientError;
 use crate::message::{Request, Response};
@@ -83,6 +84,7 @@ pub(crate) struct ClientState {
     /// The last `Stream-Cluster` of a response.
     pub cluster_id: RwLock<Option<HeaderValue>>,
     pub background_barrier_lock: tokio::sync::Mutex<()>,
+    pub read_names: Mutex<ReadNames>,
 }
 
 pub(crate) fn parse_endpoint(url: &str) -> Result<String, ClientError> {
@@ -151,6 +153,7 @@ impl Client {
             config,
             cluster_id,
             background_barrier_lock,
+            read_names: Mutex::default(),
         }));
         credentials.token.iter().try_for_each(|token| client.set_token(token))?;
         Ok(client)

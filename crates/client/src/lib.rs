@@ -29,6 +29,7 @@ mod authorization;
 mod barrier;
 mod batch;
 mod client;
+mod continuation;
 mod endpoint;
 mod error;
 mod feeds;

@@ -52,6 +52,9 @@ impl Stream {
         };
         let mut entry = parse_entries(&self.send_request(&request).await?, std::slice::from_mut)?;
         convert_to_addressable_name(&mut entry.name);
+        if entry.close_reason.is_none() {
+            self.record_finite_read(None);
+        }
         Ok(entry)
     }
 

@@ -1,13 +1,13 @@
 //! The idempotent producer.
 
 use std::collections::VecDeque;
+use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{CloseReason, OffsetToken};
-use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use crate::barrier::PendingBarrier;
@@ -33,7 +33,13 @@ const MAX_PENDING_BYTES: usize = 4 << 20;
 ///
 /// No such attempt is stored after a read in this process, unless you use this producer again: a new reader and
 /// [`Stream::get_metadata`] first store the appends with an unknown outcome, or else send a barrier. To exclude
-/// those appends instead, drop the producer. Another process calls [`Stream::fence_appends`] before it reads.
+/// those appends instead, drop the producer.
+///
+/// If the client has read the stream, the producer sends a barrier before its first value, which excludes the appends
+/// of a dead process. It fails with `stale_read` if that value was stored after the last read of the same handle.
+///
+/// Dropping a producer cancels its submitted appends, so flush it first. Otherwise it logs an error with `tracing`,
+/// or to standard error if no subscriber takes that event.
 ///
 /// A read also waits up to 1 s for the earlier appends of a running producer, whose task may have been aborted.
 #[derive(Debug)]
@@ -89,6 +95,7 @@ impl Drop for StopGuard<'_> {
 
 impl Drop for Producer {
     fn drop(&mut self) {
+        self.report_unflushed_appends();
         self.pending.iter_mut().for_each(PendingAppend::abort_task);
         self.stop_appends();
         self.barrier.iter().for_each(|barrier| barrier.discard_appends());
@@ -106,17 +113,15 @@ impl Producer {
     /// It appends to the incarnation that the handle `stream` has last seen, or else to that of its first append.
     pub fn new(stream: Stream, content_type: String, id: String, epoch: u64) -> Self {
         let incarnation = stream.get_cached_incarnation();
-        let progress = watch::Sender::new(Progress { incarnation, ..Progress::default() });
         Self::with_sender(
-            AppendSender { stream, id, epoch, claim_id: Some(generate_request_id()), progress },
+            AppendSender::new(stream, id, epoch, Some(generate_request_id()), incarnation),
             content_type,
         )
     }
 
     pub(crate) fn with_random_id(stream: Stream, content_type: String, incarnation: Incarnation) -> Self {
         let id = format!("{:032x}", rand::random::<u128>());
-        let progress = watch::Sender::new(Progress { incarnation: Some(incarnation), ..Progress::default() });
-        Self::with_sender(AppendSender { stream, id, epoch: 0, claim_id: None, progress }, content_type)
+        Self::with_sender(AppendSender::new(stream, id, 0, None, Some(incarnation)), content_type)
     }
 
     fn with_sender(sender: AppendSender, content_type: String) -> Self {
@@ -274,6 +279,25 @@ impl Producer {
         Ok(())
     }
 
+    /// The caller of a stopped producer has seen its error, or has cancelled it.
+    fn report_unflushed_appends(&self) {
+        let Progress { is_stopped, stored_count, .. } = *self.sender.progress.borrow();
+        if is_stopped || stored_count >= self.next_sequence {
+            return;
+        }
+        let message = format!(
+            "values_not_stored: stream {:?} may lack its last {} submitted appends, because their producer was \
+             dropped before flush_appends",
+            self.sender.stream.name.as_str(),
+            self.next_sequence - stored_count,
+        );
+        if tracing::event_enabled!(tracing::Level::ERROR) {
+            tracing::error!("{message}");
+        } else {
+            _ = writeln!(std::io::stderr(), "{message}");
+        }
+    }
+
     /// Fixes the barrier index of all attempts, and registers the barrier that excludes them.
     fn stop_appends(&mut self) {
         if !self
@@ -284,6 +308,9 @@ impl Producer {
             return;
         }
         let Progress { incarnation, is_started, stored_count, .. } = *self.sender.progress.borrow();
+        if let Some(continuation) = &*self.sender.continuation.lock() {
+            continuation.restore_read(&self.sender.stream);
+        }
         // No append is stored before its predecessors.
         let appends = self.pending.iter().filter(|append| append.sequence >= stored_count);
         let first_append = appends.clone().next();
@@ -326,6 +353,9 @@ impl Producer {
         self.withdraw_stop_record().await?;
         match self.build_append(data, close) {
             Ok(request) => {
+                if self.next_sequence == 0 && !request.body.is_empty() {
+                    self.sender.take_continuation();
+                }
                 self.record.announce_append(self.next_sequence).await;
                 Ok(self.push_request(request))
             }

@@ -122,6 +122,9 @@ impl Reader {
                 || (self.is_up_to_date && !self.range.is_live)
                 || self.range.max_bytes.is_some()
                 || self.range.before.is_some_and(|before| before.offset == end.offset);
+            if !self.range.is_live && self.close_reason.is_none() {
+                self.stream.record_finite_read(self.is_up_to_date.then_some(end));
+            }
             self.cursor = response.get_header("stream-cursor").map(str::to_owned);
             if let Some(media_type) = media_type
                 && (media_type != MediaType::Json || data != "[]")

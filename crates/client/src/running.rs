@@ -78,22 +78,49 @@ pub(crate) fn list_producer_names(prefix: &str) -> Vec<StreamName> {
     PRODUCERS.lock().keys().filter(|name| name.as_str().starts_with(prefix)).cloned().collect()
 }
 
+/// The producers of some streams, each with its number of appends at one time.
+#[derive(Debug)]
+pub(crate) struct EarlierAppends(Vec<(Arc<ProducerState>, u64)>);
+
+impl EarlierAppends {
+    /// Omits the producers without unacknowledged appends, so that a new producer does not own itself.
+    pub fn count_appends(name: &StreamName) -> Self {
+        let producers = PRODUCERS.lock().get(name).cloned().unwrap_or_default();
+        let counts = producers.into_iter().map(|producer| {
+            let append_count = producer.append_count.load(Ordering::SeqCst);
+            (producer, append_count)
+        });
+        Self(
+            counts
+                .filter(|(producer, count)| producer.sender.progress.borrow().stored_count < *count)
+                .collect(),
+        )
+    }
+
+    /// Returns true when each producer has stored those appends or has stopped, and false after `timeout`.
+    pub async fn wait_for_outcomes(&self, timeout: Duration) -> bool {
+        let outcomes = async {
+            for (producer, append_count) in &self.0 {
+                let mut progress = producer.sender.progress.subscribe();
+                let completion = progress.wait_for(|progress| {
+                    progress.stored_count >= producer.append_count.load(Ordering::SeqCst).min(*append_count)
+                });
+                _ = completion.await;
+            }
+        };
+        tokio::time::timeout(timeout, outcomes).await.is_ok()
+    }
+}
+
 /// Returns when each producer of the stored `names` has stored its appends so far or has stopped, or after
 /// [`RUNNING_PRODUCER_TIMEOUT`].
 pub(crate) async fn wait_for_earlier_appends(names: &[StreamName]) {
-    let mut append_counts = Vec::new();
+    let mut appends = EarlierAppends(Vec::new());
     for name in names {
         for producer in PRODUCERS.lock().get(name).into_iter().flatten() {
             producer.precedes_read.store(true, Ordering::SeqCst);
-            append_counts.push((producer.clone(), producer.append_count.load(Ordering::SeqCst)));
         }
+        appends.0.extend(EarlierAppends::count_appends(name).0);
     }
-    let deadline = tokio::time::Instant::now() + RUNNING_PRODUCER_TIMEOUT;
-    for (producer, append_count) in append_counts {
-        let mut progress = producer.sender.progress.subscribe();
-        let completion = progress.wait_for(|progress| {
-            progress.stored_count >= append_count.min(producer.append_count.load(Ordering::SeqCst))
-        });
-        _ = tokio::time::timeout_at(deadline, completion).await;
-    }
+    appends.wait_for_outcomes(RUNNING_PRODUCER_TIMEOUT).await;
 }

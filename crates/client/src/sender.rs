@@ -1,9 +1,13 @@
 //! The requests of one producer, which it shares with its background tasks.
 
+use std::sync::Arc;
+
 use http::Method;
+use parking_lot::Mutex;
 use tailwater_types::OffsetToken;
 use tokio::sync::watch;
 
+use crate::continuation::Continuation;
 use crate::error::ClientError;
 use crate::incarnation::{BARRIER_INDEX_HEADER, Incarnation};
 use crate::message::Request;
@@ -17,6 +21,8 @@ pub(crate) struct AppendSender {
     /// Distinguishes this producer from another with the same ID and epoch. Absent if the ID is random.
     pub claim_id: Option<u64>,
     pub progress: watch::Sender<Progress>,
+    /// Present from the first value until the producer has fenced the stream, if it follows a read.
+    pub continuation: Mutex<Option<Arc<Continuation>>>,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -33,6 +39,24 @@ pub(crate) struct Progress {
 }
 
 impl AppendSender {
+    pub fn new(
+        stream: Stream,
+        id: String,
+        epoch: u64,
+        claim_id: Option<u64>,
+        incarnation: Option<Incarnation>,
+    ) -> Self {
+        let progress = watch::Sender::new(Progress { incarnation, ..Progress::default() });
+        Self { stream, id, epoch, claim_id, progress, continuation: Mutex::default() }
+    }
+
+    /// Keeps an earlier continuation, whose call was cancelled, unless the stream has been read again.
+    pub fn take_continuation(&self) {
+        if let Some(continuation) = self.stream.take_continuation() {
+            *self.continuation.lock() = Some(Arc::new(continuation));
+        }
+    }
+
     pub fn set_identity(&self, request: &mut Request) -> Result<(), ClientError> {
         request.set_header("producer-id", &self.id)?;
         request.set_header("producer-epoch", self.epoch)
@@ -93,7 +117,17 @@ impl AppendSender {
                 result => result.map_err(ClientError::clear_unknown_outcome)?,
             }
         }
-        let is_started = self.update_unless_stopped(|progress| progress.is_started = true);
+        let continuation = self.continuation.lock().clone();
+        if let Some(continuation) = continuation {
+            let result = continuation.fence_stream(&self.stream, incarnation, &request.body).await;
+            if let Some(index) = result.map_err(ClientError::clear_unknown_outcome)? {
+                self.adopt_barrier_index(index);
+            }
+        }
+        let is_started = self.update_unless_stopped(|progress| {
+            progress.is_started = true;
+            *self.continuation.lock() = None;
+        });
         if is_started { Ok(()) } else { Err(ClientError::AppendPending) }
     }
 

@@ -80,6 +80,8 @@ pub struct Stream {
     pub(crate) name: StreamName,
     encoded_name: String,
     pub(crate) cached_incarnation: Arc<Mutex<Option<Incarnation>>>,
+    /// The end of this handle's last finite read that reached the tail, until a producer takes it.
+    pub(crate) read_tail: Arc<Mutex<Option<OffsetToken>>>,
 }
 
 impl Stream {
@@ -91,7 +93,7 @@ impl Stream {
         }
         let stored_name = name.as_str().strip_suffix('/').and_then(|name| StreamName::parse(name).ok());
         let name = stored_name.unwrap_or_else(|| name.clone());
-        Self { client, name, encoded_name, cached_incarnation: Arc::default() }
+        Self { client, name, encoded_name, cached_incarnation: Arc::default(), read_tail: Arc::default() }
     }
 
     /// Creates the stream, or confirms that it is open and has `options`. Returns its tail.
@@ -140,6 +142,9 @@ impl Stream {
     pub async fn get_metadata(&self) -> Result<StreamMetadata, ClientError> {
         self.complete_barriers().await?;
         let response = self.send_head().await?;
+        if response.get_close_reason().is_none() {
+            self.record_finite_read(None);
+        }
         Ok(StreamMetadata {
             content_type: response.get_content_type()?.to_owned(),
             tail: response.get_next_offset()?,

@@ -772,11 +772,7 @@ fn fence_the_unanswered_append_of_a_command_before_it_exits() {
 #[test]
 fn fence_the_append_of_a_killed_command_before_a_read() {
     let proxy = RecordingProxy::start();
-    let late_append = proxy.intercept_append("");
-    let mut child = start_append_command(&proxy, "killed", "");
-    let (_connection, request) = late_append.recv_timeout(APPEND_TIMEOUT).unwrap();
-    child.kill().unwrap();
-    child.wait().unwrap();
+    let request = kill_append_command(&proxy, "killed");
     let arguments = ["read", "killed", "--fence", "--endpoint", &proxy.url];
     let output = Command::new(env!("CARGO_BIN_EXE_tailwater")).args(arguments).output().unwrap();
     assert!(output.status.success() && output.stdout.is_empty(), "{output:?}");
@@ -824,4 +820,111 @@ fn lose_no_signal_while_an_append_command_installs_its_handlers() {
     kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
     assert_eq!(child.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
     assert_eq!(proxy.read_stream("early-signal").2, None);
+}
+
+/// Creates the stream `name`, and returns the unanswered append of a command that has been killed.
+fn kill_append_command(proxy: &RecordingProxy, name: &str) -> RecordedRequest {
+    let late_append = proxy.intercept_append("");
+    let mut child = start_append_command(proxy, name, "");
+    let (_connection, request) = late_append.recv_timeout(APPEND_TIMEOUT).unwrap();
+    child.kill().unwrap();
+    child.wait().unwrap();
+    request
+}
+
+async fn read_to_tail(stream: &Stream) {
+    let mut reader = stream.open_reader(ReadStart::Beginning);
+    while reader.read_page().await.unwrap().is_some() {}
+}
+
+#[test]
+fn exclude_the_append_of_a_killed_process_when_a_producer_follows_a_read() {
+    let proxy = RecordingProxy::start();
+    for read_kind in ["bytes", "metadata", "entry"] {
+        let request = kill_append_command(&proxy, read_kind);
+        run_async(async {
+            let client = Client::new([&proxy.url], ClientConfig::default()).unwrap();
+            let get_stream = || client.get_stream(&StreamName::parse(read_kind).unwrap());
+            match read_kind {
+                "bytes" => read_to_tail(&get_stream()).await,
+                "metadata" => drop(get_stream().get_metadata().await.unwrap()),
+                _ => drop(get_stream().get_entry().await.unwrap()),
+            }
+            proxy.take_requests();
+            for data in ["la", "te"] {
+                get_stream().open_producer().await.unwrap().append_bytes(data).await.unwrap();
+            }
+        });
+        let headers = proxy.take_requests().into_iter().flat_map(|request| request.headers);
+        assert_eq!(headers.filter(|(name, _)| name == "stream-barrier").count(), 1, "after {read_kind}");
+        assert_eq!(request.send_to_node().get_header("stream-error-code"), Some("stale_barrier_index"));
+        assert_eq!(proxy.read_stream(read_kind), (200, "late".to_owned(), None));
+    }
+}
+
+#[test]
+fn exclude_the_append_of_a_killed_command_in_the_next_append_command() {
+    let proxy = RecordingProxy::start();
+    let request = kill_append_command(&proxy, "repeated");
+    let mut child = Command::new(env!("CARGO_BIN_EXE_tailwater"))
+        .args(["append", "repeated", "--endpoint", &proxy.url])
+        .stdin(Stdio::piped())
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    child.stdin.take().unwrap().write_all(b"late").unwrap();
+    assert!(child.wait().unwrap().success());
+    assert_eq!(request.send_to_node().get_header("stream-error-code"), Some("stale_barrier_index"));
+    assert_eq!(proxy.read_stream("repeated"), (200, "late".to_owned(), None));
+}
+
+#[test]
+fn refuse_only_a_first_value_that_was_stored_after_the_read() {
+    let proxy = RecordingProxy::start();
+    let cases = [
+        ("text/plain", "late", "late rest", true),
+        ("text/plain", "late", "la", true),
+        ("text/plain", "late", "other", false),
+        ("application/json", r#"[{"a": 1}, 2]"#, r#" {"a": 1}"#, true),
+        ("application/json", "1", "[1, 2]", true),
+        ("application/json", "12", "1", false),
+    ];
+    for (index, (content_type, late_body, value, is_repetition)) in cases.into_iter().enumerate() {
+        run_async(async {
+            let [stream, other_stream] = [(); 2].map(|()| open_stream(&proxy.url, &format!("stale-{index}")));
+            let options = CreateOptions { content_type: content_type.to_owned(), ..CreateOptions::default() };
+            stream.create(&options).await.unwrap();
+            read_to_tail(&stream).await;
+            other_stream.open_producer().await.unwrap().append_bytes(late_body).await.unwrap();
+            if is_repetition {
+                let mut producers =
+                    [stream.open_producer().await, stream.open_producer().await].map(Result::unwrap);
+                for producer in &mut producers {
+                    assert_code(producer.append_bytes(value).await, "stale_read");
+                }
+                read_to_tail(&stream).await;
+            }
+            stream.open_producer().await.unwrap().append_bytes(value).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn report_appends_of_producer_that_is_dropped_without_flush() {
+    const CHILD_VARIABLE: &str = "TAILWATER_TEST_DROPS_PRODUCERS";
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        return run_async(async {
+            create_producer(&open_stream(&url, "unflushed")).submit_bytes("a").await.unwrap();
+            let mut producer = create_producer(&open_stream(&url, "cancelled"));
+            tokio::time::timeout(Duration::ZERO, producer.append_bytes("a")).await.unwrap_err();
+        });
+    }
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.arg("report_appends_of_producer_that_is_dropped_without_flush").env(CHILD_VARIABLE, "true");
+    let output = command.output().unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && log.lines().count() == 1, "{output:?}");
+    assert!(log.starts_with(r#"values_not_stored: stream "unflushed" may lack its last 1 "#), "{log}");
 }

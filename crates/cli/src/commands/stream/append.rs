@@ -43,7 +43,8 @@ type Chunk = (Vec<u8>, OwnedSemaphorePermit);
 
 pub fn append_input(args: &Args) -> anyhow::Result<()> {
     args.stream.run_operation(async |stream| {
-        let producer = stream.open_producer().await?;
+        // The input may continue from another command's read. After a read, the producer sends a barrier.
+        let (producer, _) = tokio::try_join!(stream.open_producer(), stream.get_metadata())?;
         let signals = DeferredSignals::install_handlers()?;
         let result = signals.run_until_signal(write_input(&stream, producer, args.close)).await;
         // A later read without `--fence` then shows all that this command has stored.
