@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tailwater_placement::{
-    BootstrapLayout, ClusterDescriptor, ClusterMap, DescriptorError, MemberChange, MemberChangeError,
-    NodeDescriptor,
+    BootstrapLayout, ClusterDescriptor, ClusterLayout, ClusterMap, DescriptorError, MemberChange,
+    MemberChangeError, NodeDescriptor,
 };
 use tailwater_streams::MAX_EPOCH;
 use tailwater_tiering::{
@@ -42,6 +42,21 @@ const MAX_ASKED_MEMBER_COUNT: usize = 16;
 /// Where [`tailwater_storage::Wal::open`] keeps its files.
 const WAL_DIRECTORY: &str = "wal";
 
+/// How a new cluster replicates its groups.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct ReplicationOptions {
+    /// By default one on a single node, and otherwise three.
+    pub replica_count: Option<u8>,
+    /// See [`ClusterLayout::select_default`].
+    pub layout: Option<ClusterLayout>,
+}
+
+impl From<Option<u8>> for ReplicationOptions {
+    fn from(replica_count: Option<u8>) -> Self {
+        Self { replica_count, layout: None }
+    }
+}
+
 /// Why a cluster was not created.
 #[derive(Debug, thiserror::Error)]
 pub enum InitError {
@@ -59,9 +74,9 @@ pub enum InitError {
         /// Its cluster.
         cluster_id: ClusterId,
     },
-    /// A node's release is too old for another node, or for the objects to restore.
+    /// A node's release is too old for another node, the layout or the objects to restore.
     #[error(
-        "node {node_id} runs only at {supported}, but the other nodes or the objects to restore need version {required_version}; upgrade it"
+        "node {node_id} runs only at {supported}, but the other nodes, the layout or the objects to restore need version {required_version}; upgrade it"
     )]
     OutdatedNode {
         /// The node.
@@ -148,12 +163,12 @@ impl EmptyNode {
     pub(crate) async fn initialize_cluster(
         &self,
         partitioning: Partitioning,
-        replica_count: Option<u8>,
+        replication: ReplicationOptions,
     ) -> Result<ClusterDescriptor, InitError> {
         self.bootstrap_cluster(
-            self.collect_empty_nodes(replica_count).await?,
+            self.collect_empty_nodes(replication.replica_count).await?,
             partitioning,
-            replica_count,
+            replication,
             None,
         )
         .await
@@ -162,13 +177,13 @@ impl EmptyNode {
     pub(crate) async fn start_restore(
         &self,
         options: RestoreOptions,
-        replica_count: Option<u8>,
+        replication: ReplicationOptions,
     ) -> Result<ClusterDescriptor, InitError> {
-        let nodes = self.collect_empty_nodes(replica_count).await?;
+        let nodes = self.collect_empty_nodes(replication.replica_count).await?;
         let mut selection = self.select_restore_source(options).await?;
         let last_epoch = self.load_last_epoch(selection.source.cluster_id).await?;
         selection.source.last_epoch = selection.source.last_epoch.max(last_epoch);
-        self.bootstrap_cluster(nodes, selection.partitioning, replica_count, Some(selection)).await
+        self.bootstrap_cluster(nodes, selection.partitioning, replication, Some(selection)).await
     }
 
     /// The catalogs of this run's failed attempts do not make the default source ambiguous.
@@ -216,7 +231,7 @@ impl EmptyNode {
         &self,
         nodes: Vec<NodeDescriptor>,
         partitioning: Partitioning,
-        replica_count: Option<u8>,
+        ReplicationOptions { replica_count, layout }: ReplicationOptions,
         mut selection: Option<RestoreSelection>,
     ) -> Result<ClusterDescriptor, InitError> {
         let replica_count = replica_count.unwrap_or(if nodes.len() == 1 { 1 } else { 3 });
@@ -229,7 +244,17 @@ impl EmptyNode {
             bootstrap_layout: BootstrapLayout::Cells,
             partition_delimiter: partitioning.delimiter,
         };
-        // A retry has the same ID, so that failed attempts leave no catalogs of other clusters.
+        descriptor.validate()?;
+        let mut addresses = BTreeSet::new();
+        if let Some(node) = descriptor.nodes.iter().find(|node| !addresses.insert(&node.address)) {
+            return Err(DescriptorError::DuplicateAddress(node.address.clone()).into());
+        }
+        let cluster_version = select_initial_version(&self.node, &descriptor, layout).await?;
+        let default_layout =
+            ClusterLayout::select_default(descriptor.nodes.len(), replica_count, cluster_version);
+        descriptor.bootstrap_layout = layout.unwrap_or(default_layout).into();
+        // A retry has the same ID, so that failed attempts leave no catalogs of other clusters. Concurrent attempts with
+        // different layouts must have different IDs, or the founders could disagree on the voters.
         let seed =
             self.node.environment.seed ^ u64::from(codec::compute_checksum(&codec::encode(&descriptor)));
         let cluster_id = ClusterId(StdRng::seed_from_u64(seed).next_u64());
@@ -238,12 +263,6 @@ impl EmptyNode {
             self.skip_used_epochs(cluster_id, &mut selection.source).await?;
             descriptor.restore_source = Some(selection.source);
         }
-        descriptor.validate()?;
-        let mut addresses = BTreeSet::new();
-        if let Some(node) = descriptor.nodes.iter().find(|node| !addresses.insert(&node.address)) {
-            return Err(DescriptorError::DuplicateAddress(node.address.clone()).into());
-        }
-        let cluster_version = select_initial_version(&self.node, &descriptor).await?;
         self.attempted_cluster_ids.lock().insert(cluster_id);
         self.create_shared_catalog(&descriptor, selection).await?;
         self.node.publish_version(cluster_id, cluster_version).await?;
@@ -469,6 +488,7 @@ impl EmptyNode {
 async fn select_initial_version(
     node: &LocalNode,
     descriptor: &ClusterDescriptor,
+    layout: Option<ClusterLayout>,
 ) -> Result<ClusterVersion, InitError> {
     let addresses: Vec<_> = descriptor.nodes.iter().map(|founder| founder.address.clone()).collect();
     let results = node.call_nodes::<VersionReport>(&addresses, &ControlRequest::GetVersions).await;
@@ -482,7 +502,11 @@ async fn select_initial_version(
     };
     let oldest_versions =
         reports.iter().map(|report| report.cluster_version.unwrap_or(report.supported.oldest));
-    let required_version = oldest_versions.chain(source_version).max().unwrap_or_default();
+    let required_version = oldest_versions
+        .chain(source_version)
+        .chain(layout.map(ClusterLayout::get_required_version))
+        .max()
+        .unwrap_or_default();
     let VersionReport { node_id, supported, .. } =
         *reports.iter().min_by_key(|report| report.supported.newest).expect("a valid descriptor has nodes");
     match supported.newest >= required_version {

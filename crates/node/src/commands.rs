@@ -9,7 +9,9 @@ use tailwater_types::{ClusterVersion, Message, NodeId, Partitioning, StopNotice}
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::control::ControlRequest;
-use crate::{BucketClaimError, InitError, Node, RecoveryError, RecoveryPlan, TrustDiskError};
+use crate::{
+    BucketClaimError, InitError, Node, RecoveryError, RecoveryPlan, ReplicationOptions, TrustDiskError,
+};
 
 /// How long a change of members waits for a coordinator.
 const MEMBER_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -20,14 +22,13 @@ const CLEAN_STOP_TIMEOUT: Duration = Duration::from_secs(6);
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Node {
-    /// Creates a cluster of this node and its seeds. Without `replica_count`, a single node gets
-    /// one replica per group and a larger cluster gets three.
+    /// Creates a cluster of this node and its seeds.
     pub async fn initialize_cluster(
         &self,
         partitioning: impl Into<Partitioning>,
-        replica_count: Option<u8>,
+        replication: impl Into<ReplicationOptions>,
     ) -> Result<ClusterDescriptor, InitError> {
-        self.require_empty()?.initialize_cluster(partitioning.into(), replica_count).await
+        self.require_empty()?.initialize_cluster(partitioning.into(), replication.into()).await
     }
 
     /// Like [`Self::initialize_cluster`], but the groups then restore themselves from a lost cluster's objects.
@@ -35,7 +36,7 @@ impl Node {
     pub async fn restore_cluster(
         &self,
         options: RestoreOptions,
-        replica_count: Option<u8>,
+        replication: impl Into<ReplicationOptions>,
     ) -> Result<ClusterDescriptor, InitError> {
         let is_started = |descriptor: &Arc<ClusterDescriptor>| {
             descriptor
@@ -51,7 +52,7 @@ impl Node {
             {
                 Arc::unwrap_or_clone(descriptor)
             }
-            _ => self.require_empty()?.start_restore(options, replica_count).await?,
+            _ => self.require_empty()?.start_restore(options, replication.into()).await?,
         };
         if options.accepts_loss {
             accept_restore_loss(store, descriptor.cluster_id).await.map_err(CatalogError::from)?;

@@ -88,7 +88,7 @@ mod worker_layout;
 mod worker_request;
 
 pub use address_book::AddressBook;
-pub use bootstrap::InitError;
+pub use bootstrap::{InitError, ReplicationOptions};
 pub use cluster_status::{ClusterStatus, NodeState, NodeStatus};
 pub use config::{Budgets, Environment, NodeConfig, Tuning};
 pub use control::ControlTransport;
@@ -114,7 +114,9 @@ pub use salvage::salvage_replicas;
 pub use service::Service;
 pub use status::{NodeStats, StorageUsage};
 pub use tail_handover::ROUTE_PROPAGATION_DELAY;
-pub use tailwater_placement::{MemberChange, MemberChangeError, PlannerConfig, get_report_interval};
+pub use tailwater_placement::{
+    ClusterLayout, MemberChange, MemberChangeError, PlannerConfig, get_report_interval,
+};
 pub use tailwater_replica_store::StoreConfig;
 pub use tailwater_replication::ShardStats;
 pub use tailwater_router::RouterStats;

@@ -5,6 +5,7 @@
 use tailwater_types::{GroupId, NodeId, NodeList};
 
 use crate::copysets::Copysets;
+use crate::triples::divide_into_triples;
 use crate::zones::{ZoneRule, ZonedNode, get_cell_load, interleave_zones};
 use crate::{BootstrapLayout, ClusterDescriptor};
 
@@ -28,6 +29,9 @@ impl Placement {
         let replicas = match descriptor.bootstrap_layout {
             BootstrapLayout::Ring => place_on_ring(&interleave_zones(&nodes), group_count, rule),
             BootstrapLayout::Cells => place_in_cells(&rule.divide_into_cells(&nodes), group_count, rule),
+            BootstrapLayout::Triples => {
+                place_in_cells(&divide_into_triples(&nodes, &[], rule), group_count, rule)
+            }
         };
         Self { replicas }
     }

@@ -45,9 +45,12 @@ impl ReplicaCapacities {
 
     /// Returns whether `replica_count` replicas on `node` stay within `level`.
     pub fn has_space(&self, node: NodeId, replica_count: usize, level: FillLevel) -> bool {
-        self.0
-            .get(&node)
-            .is_none_or(|capacity| 100.0 * replica_count as f64 <= capacity * f64::from(level as u8))
+        replica_count <= self.get_replica_limit(node, level)
+    }
+
+    /// Returns the most replicas on `node` that stay within `level`.
+    pub fn get_replica_limit(&self, node: NodeId, level: FillLevel) -> usize {
+        self.0.get(&node).map_or(usize::MAX, |capacity| (capacity * f64::from(level as u8) / 100.0) as usize)
     }
 
     /// Returns whether any node is, with `voters` as the groups' replicas, too full to receive a replica for balance.

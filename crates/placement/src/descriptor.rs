@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tailwater_types::{ClusterId, NodeId, PartitionDelimiter, Partitioning, RestoreSource, RunId};
 
+use crate::ClusterLayout;
+
 /// Most groups in one cluster.
 const MAX_GROUP_COUNT: u32 = 65_536;
 
@@ -45,6 +47,17 @@ pub enum BootstrapLayout {
     Ring,
     /// Each group is within one cell of about nine nodes.
     Cells,
+    /// Each cell has one node for each replica of a group. It needs cluster version 10.
+    Triples,
+}
+
+impl From<ClusterLayout> for BootstrapLayout {
+    fn from(layout: ClusterLayout) -> Self {
+        match layout {
+            ClusterLayout::Cells => Self::Cells,
+            ClusterLayout::Triples => Self::Triples,
+        }
+    }
 }
 
 /// Why a [`ClusterDescriptor`] is invalid.

@@ -13,11 +13,14 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use tailwater_types::{NodeId, NodeList};
 
-use crate::assignment::hash_replica;
+use crate::assignment::{hash_replica, order_groups};
 use crate::capacity::{FillLevel, ReplicaCapacities};
 use crate::cells::plan_cells;
+use crate::interim::{awaits_departed_nodes, select_interim_moves};
+use crate::quotas::assign_groups;
+use crate::triples::divide_into_triples;
 use crate::zones::{ZoneRule, ZonedNode};
-use crate::{ClusterMap, MemberState};
+use crate::{ClusterLayout, ClusterMap, MemberState};
 
 /// An active node.
 struct Holder<'a> {
@@ -67,12 +70,41 @@ pub(crate) fn compute_goal_within(
     let nodes: Vec<_> = members.map(|(id, member)| ZonedNode { id, zone: &member.zone }).collect();
     let rule = ZoneRule::new(&nodes, map.replica_count.into());
     let mut voters: Vec<_> = map.groups.iter().map(|placement| placement.voters.clone()).collect();
+    if map.get_layout() == ClusterLayout::Triples {
+        return place_in_triples(&nodes, voters, rule, map, capacities, is_up);
+    }
     for cell in plan_cells(map, &nodes, rule, &is_up) {
         let mut layout = Layout::new(&cell.nodes, &mut voters, rule, map, capacities, &is_up);
         // New nodes first take their share of the resident groups, or they would only share groups with each other.
         layout.place_groups(&cell.resident_groups, &is_up);
         layout.place_groups(&cell.incoming_groups, &is_up);
     }
+    voters
+}
+
+fn place_in_triples(
+    nodes: &[ZonedNode],
+    mut voters: Vec<NodeList>,
+    rule: ZoneRule,
+    map: &ClusterMap,
+    capacities: &ReplicaCapacities,
+    is_up: impl Fn(NodeId) -> bool,
+) -> Vec<NodeList> {
+    let cells = divide_into_triples(nodes, &map.groups, rule);
+    let unlimited_capacities = ReplicaCapacities::default();
+    for (cell, groups) in cells.iter().zip(assign_groups(map, &cells, rule, capacities)) {
+        // The quota has considered the disks, and a cell without spares leaves no further choice.
+        let capacities = if cell.len() > rule.replica_count { capacities } else { &unlimited_capacities };
+        Layout::new(cell, &mut voters, rule, map, capacities, |_| true).place_groups(&groups, &is_up);
+    }
+    let repairs_only = awaits_departed_nodes(map, nodes, rule);
+    if !repairs_only && nodes.iter().all(|node| is_up(node.id)) {
+        return voters;
+    }
+    // Substitutes spread over the whole cluster, because no single disk has space for all of a node's replicas.
+    let mut voters = select_interim_moves(map, &voters, repairs_only, &is_up);
+    let groups = order_groups(voters.len());
+    Layout::new(nodes, &mut voters, rule, map, capacities, &is_up).add_groups(&groups, &is_up);
     voters
 }
 
@@ -112,6 +144,13 @@ impl<'a> Layout<'a> {
         if groups.is_empty() {
             return;
         }
+        self.add_groups(groups, is_up);
+        // A move can enable one that its pass has skipped. Each lowers the sum of the squared excesses, so this ends.
+        while self.rebalance_replicas(0) | self.rebalance_replicas(-1) {}
+    }
+
+    /// Adds `groups` to the cell, and moves only the replicas that must not stay.
+    fn add_groups(&mut self, groups: &[usize], is_up: impl Fn(NodeId) -> bool) {
         self.groups.extend(groups);
         self.assign_shares();
         for &group in groups {
@@ -121,8 +160,6 @@ impl<'a> Layout<'a> {
         }
         groups.iter().for_each(|&group| self.repair_group(group, &is_up));
         self.relieve_full_nodes();
-        // A move can enable one that its pass has skipped. Each lowers the sum of the squared excesses, so this ends.
-        while self.rebalance_replicas(0) | self.rebalance_replicas(-1) {}
     }
 
     fn assign_shares(&mut self) {

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tailwater_types::{GroupId, NodeId, NodeList, SettingValues};
 
-use crate::{ClusterDescriptor, Placement};
+use crate::layout::TRIPLES_KEY;
+use crate::{BootstrapLayout, ClusterDescriptor, Placement};
 
 /// Removed nodes stay listed so that they can return and clean up. Beyond this many, the oldest are dropped.
 const MAX_REMOVED_MEMBER_COUNT: usize = 1024;
@@ -100,7 +101,7 @@ pub struct ClusterMap {
     pub members: BTreeMap<NodeId, Member>,
     /// Indexed by group ID. The last entry is the metadata group.
     pub groups: Vec<GroupPlacement>,
-    /// The values of `cluster set`. They are encoded separately, so that a map without them keeps its format.
+    /// The values of `cluster set`, and the layout. They are encoded separately, so that a map without them keeps its format.
     #[serde(skip)]
     pub settings: SettingValues,
 }
@@ -154,12 +155,16 @@ impl ClusterMap {
         let mut groups: Vec<_> =
             Placement::compute(descriptor).iter().map(|(_, voters)| build_entry(voters)).collect();
         groups.push(groups[0].clone());
+        let mut settings = SettingValues::new();
+        if descriptor.bootstrap_layout == BootstrapLayout::Triples {
+            settings.insert(TRIPLES_KEY.into(), 1);
+        }
         Self {
             version: 1,
             replica_count: descriptor.replica_count,
             members: members.collect(),
             groups,
-            ..Self::default()
+            settings,
         }
     }
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tailwater_types::NodeId;
+use tailwater_types::{ClusterVersion, NodeId};
 
-use crate::{ClusterMap, MapChanges, Member, MemberState, NodeDescriptor};
+use crate::{ClusterLayout, ClusterMap, MapChanges, Member, MemberState, NodeDescriptor};
 
 /// A request to change the node list or the settings. Repeating one has no further effect.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub enum MemberChange {
     Remove(Vec<NodeId>),
     /// Sets or removes these entries of [`ClusterMap::settings`].
     Configure(BTreeMap<String, Option<u64>>),
+    /// Moves the groups into triples, without waiting for the members that have left. It needs cluster version 10.
+    FormTriples,
 }
 
 /// Why a [`MemberChange`] was not made.
@@ -58,6 +60,12 @@ pub enum MemberChangeError {
         /// The requested address.
         address: String,
     },
+    /// The cluster has this version, at which its nodes may not know triples.
+    #[error(
+        "the cluster version is {0}, and triples need {required}; upgrade all nodes, \
+         and run `tailwater cluster finalize-upgrade`", required = ClusterLayout::Triples.get_required_version()
+    )]
+    UnfinalizedUpgrade(ClusterVersion),
 }
 
 impl ClusterMap {
@@ -89,6 +97,10 @@ impl ClusterMap {
                 let settings = changes.settings.get_or_insert_with(|| self.settings.clone());
                 settings.retain(|key, _| !values.contains_key(key));
                 settings.extend(values.iter().filter_map(|(key, value)| Some((key.clone(), (*value)?))));
+                return Ok(());
+            }
+            MemberChange::FormTriples => {
+                self.plan_triples(changes);
                 return Ok(());
             }
             MemberChange::Drain(nodes) => (nodes, MemberState::Draining),

@@ -4,6 +4,7 @@
 //! the Raft steps by itself, and the planner learns the result from its report. No step is
 //! remembered anywhere else, so any party may crash at any time.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tailwater_types::{GroupId, NodeId, NodeList};
@@ -16,6 +17,15 @@ use crate::{ClusterMap, MapChanges, MemberState};
 
 /// A group that lacks a healthy voter may exceed the limit on concurrent moves by this factor.
 const REPAIR_CONCURRENCY_FACTOR: usize = 2;
+/// A node that both receives and gives replicas exceeds its final number by at most one in this many.
+const EXCESS_DIVISOR: usize = 32;
+
+/// Returns how often each node occurs in `nodes`.
+pub(crate) fn count_replicas<'a>(nodes: impl Iterator<Item = &'a NodeId>) -> BTreeMap<NodeId, usize> {
+    let mut counts = BTreeMap::new();
+    nodes.for_each(|&node| *counts.entry(node).or_default() += 1);
+    counts
+}
 
 fn has_same_nodes(first: &[NodeId], second: &[NodeId]) -> bool {
     first.len() == second.len() && first.iter().all(|node| second.contains(node))
@@ -73,6 +83,30 @@ impl MoveCounts {
     }
 }
 
+/// The number of further replicas that each node may receive before it has given some away.
+struct SpaceBudget(BTreeMap<NodeId, isize>);
+
+impl SpaceBudget {
+    /// A replica occupies both its source and its destination until its move has ended.
+    fn compute(map: &ClusterMap, goal: &[NodeList]) -> Self {
+        let nodes: Vec<_> = map.groups.iter().flat_map(|placement| placement.list_nodes()).collect();
+        let counts = count_replicas(nodes.iter());
+        let budgets = count_replicas(goal.iter().flatten()).into_iter().map(|(node, goal_count)| {
+            let limit = goal_count + goal_count.div_ceil(EXCESS_DIVISOR);
+            (node, limit as isize - counts.get(&node).copied().unwrap_or(0) as isize)
+        });
+        Self(budgets.collect())
+    }
+
+    fn get_smallest_budget(&self, added_nodes: &[NodeId]) -> isize {
+        added_nodes.iter().map(|node| self.0[node]).min().unwrap_or(isize::MAX)
+    }
+
+    fn reserve_space(&mut self, added_nodes: &[NodeId]) {
+        added_nodes.iter().for_each(|&node| *self.0.entry(node).or_default() -= 1);
+    }
+}
+
 /// Which moves may start.
 pub(crate) struct MoveLimits {
     /// Most moves that one node takes part in.
@@ -107,6 +141,19 @@ pub(crate) fn start_moves(
         }
     }
     let mut loads = LeaderLoads::measure(map, observations);
+    let mut space = SpaceBudget::compute(map, goal);
+    let mut start_move = |group: GroupId, changes: &mut MapChanges| {
+        let (placement, voters) = (map.get_group(group), &goal[group.0 as usize]);
+        let previous_leader = placement.voters[0];
+        let leader = if voters.contains(&previous_leader) {
+            previous_leader
+        } else {
+            loads.find_least_loaded(group, voters.iter().copied()).expect("a group has a voter")
+        };
+        let voters = loads.assign_leader(group, voters, previous_leader, leader);
+        changes.set_group(group, voters, placement.voters.clone());
+    };
+    let mut postponed_moves = Vec::new();
     for is_repair_pass in [true, false] {
         for &group in pending_groups {
             let (placement, voters) = (map.get_group(group), &goal[group.0 as usize]);
@@ -130,20 +177,22 @@ pub(crate) fn start_moves(
             let limit = limits.concurrency * if is_repair { REPAIR_CONCURRENCY_FACTOR } else { 1 };
             let added_nodes: NodeList =
                 voters.iter().copied().filter(|node| !placement.voters.contains(node)).collect();
-            if is_repair != is_repair_pass
-                || !is_allowed
-                || !counts.reserve_move(observation.leader, &added_nodes, limit)
-            {
+            if is_repair != is_repair_pass || !is_allowed {
                 continue;
             }
-            let previous_leader = placement.voters[0];
-            let leader = if voters.contains(&previous_leader) {
-                previous_leader
-            } else {
-                loads.find_least_loaded(group, voters.iter().copied()).expect("a group has a voter")
-            };
-            let voters = loads.assign_leader(group, voters, previous_leader, leader);
-            changes.set_group(group, voters, placement.voters.clone());
+            let budget = space.get_smallest_budget(&added_nodes);
+            if budget <= 0 && !is_repair {
+                postponed_moves.push((Reverse(budget), group));
+            } else if counts.reserve_move(observation.leader, &added_nodes, limit) {
+                space.reserve_space(&added_nodes);
+                start_move(group, changes);
+            }
         }
+    }
+    // If no move is left that could free space, the one that lacks the least goes first.
+    if counts.0.is_empty()
+        && let Some((_, group)) = postponed_moves.into_iter().min()
+    {
+        start_move(group, changes);
     }
 }

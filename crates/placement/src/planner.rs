@@ -12,7 +12,10 @@ use crate::move_timeouts::MoveTimeouts;
 use crate::moves::{MoveLimits, list_pending_groups, reconcile_groups, start_moves};
 use crate::observations::Observations;
 use crate::progress::{Progress, RemainingSeconds};
-use crate::{ClusterMap, MapChanges, Member, MemberChange, MemberChangeError, MemberState, NodeReport};
+use crate::{
+    ClusterLayout, ClusterMap, MapChanges, MapVersion, Member, MemberChange, MemberChangeError, MemberState,
+    NodeReport,
+};
 
 /// More than one node in this many being down is a mass outage.
 const MASS_OUTAGE_DIVISOR: usize = 5;
@@ -20,6 +23,8 @@ const MASS_OUTAGE_DIVISOR: usize = 5;
 const MASS_OUTAGE_TIMEOUT_FACTOR: u32 = 12;
 /// A dead node is active again once it has been up for the repair timeout divided by this.
 const REVIVAL_DIVISOR: u32 = 10;
+/// Triples wait for a departed node's return or replacement for the repair timeout multiplied by this.
+const REGROUP_TIMEOUT_FACTOR: u32 = 12;
 /// Rebalancing waits this long after a node joins, leaves, fails or returns, so that nodes which
 /// start together get their replicas in one step.
 const SETTLE_DELAY: Duration = Duration::from_secs(2);
@@ -69,12 +74,16 @@ impl PlannerConfig {
 struct Goal {
     /// The version of each member, and whether it may receive replicas. The goal is valid while they stay the same.
     inputs: Vec<(u64, bool)>,
+    /// It is also valid only for this layout and latest recent departure.
+    layout: (ClusterLayout, Option<MapVersion>),
     inputs_changed_at: Duration,
     /// Empty until computed.
     voters: Vec<NodeList>,
     /// Whether disk space may have influenced `voters`.
     is_limited_by_space: bool,
     next_capacity_check_at: Duration,
+    /// Whether it is computed again once it is reached. Triples derive from the placement, and may then improve.
+    needs_confirmation: bool,
 }
 
 /// The decisions of one leader of the metadata group. Its state is only a cache of reports.
@@ -90,6 +99,8 @@ pub struct Planner {
     next_balance_at: Duration,
     pending_group_count: Option<usize>,
     progress: Progress,
+    /// The latest recent departure, and when this planner first saw it.
+    last_departure: Option<(MapVersion, Duration)>,
 }
 
 impl Planner {
@@ -149,11 +160,12 @@ impl Planner {
         self.progress.sample_work(map, &self.observations, self.count_unsettled_groups(map), now);
         let mut changes = map.begin_changes();
         self.update_members(map, &mut changes);
+        self.expire_departures(map, now, &mut changes);
         let results = requests.iter().map(|request| map.plan_member_change(request, &mut changes)).collect();
         if reconcile_groups(map, &self.observations, &mut self.move_timeouts, &mut changes) {
             self.goal.voters.clear();
             self.pending_group_count = None;
-        } else if changes.members.is_empty() {
+        } else if changes.members.is_empty() && changes.settings.is_none() {
             self.plan_moves(map, now, &mut changes);
         } else {
             self.pending_group_count = None;
@@ -204,6 +216,16 @@ impl Planner {
         }
     }
 
+    /// Lets the remaining nodes form new triples once no member has left for a long time.
+    fn expire_departures(&mut self, map: &ClusterMap, now: Duration, changes: &mut MapChanges) {
+        let Some(version) = map.iter_recent_departures().max() else { return };
+        self.last_departure.take_if(|(known_version, _)| *known_version < version);
+        let (_, departure_time) = *self.last_departure.get_or_insert((version, now));
+        if now - departure_time > self.config.repair_timeout.saturating_mul(REGROUP_TIMEOUT_FACTOR) {
+            map.plan_triples(changes);
+        }
+    }
+
     /// Returns whether many active nodes, or all of one zone's, are down.
     fn is_mass_outage(&self, map: &ClusterMap) -> bool {
         let mut zones = BTreeMap::<&str, (usize, usize)>::new();
@@ -228,12 +250,17 @@ impl Planner {
         let is_usable = |node| observations.is_up(node) && !self.move_timeouts.is_node_excluded(node);
         let inputs: Vec<_> =
             map.iter_members().map(|(node, member)| (member.version, is_usable(node))).collect();
-        if inputs != goal.inputs {
-            *goal = Goal { inputs, inputs_changed_at: now, ..Goal::default() };
+        let layout = (map.get_layout(), map.iter_recent_departures().max());
+        if inputs != goal.inputs || layout != goal.layout {
+            *goal = Goal { inputs, layout, inputs_changed_at: now, ..Goal::default() };
         }
         let estimate_capacities = || ReplicaCapacities::estimate_from_reports(map, observations);
         // A move in progress distorts the mean size of a replica.
-        if now >= goal.next_capacity_check_at && map.groups.iter().all(|placement| !placement.is_moving()) {
+        let is_idle = map.groups.iter().all(|placement| !placement.is_moving());
+        if is_idle && self.pending_group_count == Some(0) && std::mem::take(&mut goal.needs_confirmation) {
+            goal.voters.clear();
+        }
+        if is_idle && now >= goal.next_capacity_check_at {
             goal.next_capacity_check_at = now + CAPACITY_CHECK_INTERVAL;
             if goal.is_limited_by_space || estimate_capacities().limits_placement(&goal.voters) {
                 goal.voters.clear();
@@ -248,6 +275,7 @@ impl Planner {
         }
         let mut pending_groups: Vec<GroupId> = list_pending_groups(map, &goal.voters);
         self.pending_group_count = Some(pending_groups.len());
+        goal.needs_confirmation |= !pending_groups.is_empty() && map.get_layout() == ClusterLayout::Triples;
         pending_groups.sort_by_key(|&group| self.move_timeouts.get_timeout_count(group));
         let limits = MoveLimits {
             concurrency: self.config.move_concurrency,

@@ -53,6 +53,20 @@ impl ZoneRule {
         (1..=nodes.len() * NODE_CAPACITY / self.replica_count).rev().find(can_hold).unwrap_or(0)
     }
 
+    /// Returns whether `nodes` can hold `group_count` groups, if each takes at most `get_limit` replicas.
+    pub fn can_hold_groups(
+        self,
+        nodes: &[ZonedNode],
+        group_count: usize,
+        get_limit: impl Fn(NodeId) -> usize,
+    ) -> bool {
+        let zone_counts = group_by_zone(nodes).into_iter().map(|zone| {
+            let replica_count: usize = zone.iter().map(|node| get_limit(node.id).min(group_count)).sum();
+            replica_count.min(self.zone_limit * group_count)
+        });
+        zone_counts.sum::<usize>() >= self.replica_count * group_count
+    }
+
     /// Divides `nodes` into as many cells as their number and their zones allow.
     pub fn divide_into_cells<'a>(self, nodes: &[ZonedNode<'a>]) -> Vec<Vec<ZonedNode<'a>>> {
         let (ring, set_count) = (interleave_zones(nodes), nodes.len() / self.replica_count);

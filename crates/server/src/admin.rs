@@ -8,8 +8,8 @@ use http::{Method, StatusCode};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tailwater_gateway::{AdminRequest, AdminResponse};
-use tailwater_node::{BucketClaimError, InitError, MemberChange, MemberChangeError};
-use tailwater_placement::ClusterDescriptor;
+use tailwater_node::{BucketClaimError, InitError, MemberChange, MemberChangeError, ReplicationOptions};
+use tailwater_placement::{ClusterDescriptor, ClusterLayout};
 use tailwater_tiering::{CatalogError, RestoreOptions};
 use tailwater_types::{NodeId, PartitionDelimiter, Partitioning};
 
@@ -27,6 +27,7 @@ struct InitRequest {
     /// Empty for a cluster without partition keys.
     partition_delimiter: Option<String>,
     replicas: Option<u8>,
+    layout: Option<ClusterLayout>,
 }
 
 #[derive(Deserialize)]
@@ -37,6 +38,7 @@ struct RestoreRequest {
     #[serde(default)]
     accept_loss: bool,
     replicas: Option<u8>,
+    layout: Option<ClusterLayout>,
 }
 
 #[derive(Deserialize)]
@@ -95,6 +97,9 @@ pub(crate) async fn handle_admin_request(
         "/v1/cluster/finalize-upgrade" if request.method == Method::POST => {
             crate::upgrade::finalize_upgrade(&server.node).await
         }
+        "/v1/cluster/form-triples" if request.method == Method::POST => {
+            commit_change(&server, MemberChange::FormTriples).await
+        }
         "/v1/cluster/drain" => change_members(&server, &request, MemberChange::Drain).await,
         "/v1/cluster/undrain" => change_members(&server, &request, MemberChange::Undrain).await,
         "/v1/cluster/remove" => change_members(&server, &request, MemberChange::Remove).await,
@@ -105,6 +110,7 @@ pub(crate) async fn handle_admin_request(
         | "/v1/cluster/top"
         | "/v1/cluster/settings"
         | "/v1/cluster/init"
+        | "/v1/cluster/form-triples"
         | "/v1/cluster/finalize-upgrade"
         | "/v1/cluster/claim-bucket"
         | "/v1/cluster/resume"
@@ -152,7 +158,8 @@ async fn initialize_cluster(server: &Server, body: &[u8]) -> AdminResponse {
         }
         Err(error) => return build_problem(400, "invalid_cluster", error),
     };
-    describe_bootstrap(server, server.node.initialize_cluster(partitioning, request.replicas).await).await
+    let replication = ReplicationOptions { replica_count: request.replicas, layout: request.layout };
+    describe_bootstrap(server, server.node.initialize_cluster(partitioning, replication).await).await
 }
 
 async fn restore_cluster(server: &Server, body: &[u8]) -> AdminResponse {
@@ -166,7 +173,8 @@ async fn restore_cluster(server: &Server, body: &[u8]) -> AdminResponse {
     ) {
         (Ok(cluster_id), Ok(branch_id)) => {
             let options = RestoreOptions { cluster_id, branch_id, accepts_loss: request.accept_loss };
-            describe_bootstrap(server, server.node.restore_cluster(options, request.replicas).await).await
+            let replication = ReplicationOptions { replica_count: request.replicas, layout: request.layout };
+            describe_bootstrap(server, server.node.restore_cluster(options, replication).await).await
         }
         (Err(error), _) => build_problem(400, "invalid_source", error),
         (_, Err(error)) => {
@@ -235,10 +243,14 @@ async fn change_members(
         Ok(request) => request.nodes,
         Err(error) => return build_problem(400, "invalid_nodes", error),
     };
+    commit_change(server, build_change(nodes)).await
+}
+
+async fn commit_change(server: &Server, change: MemberChange) -> AdminResponse {
     if server.get_workers().is_empty() {
         return build_problem(503, "not_ready", describe_startup(server));
     }
-    match server.node.change_members(build_change(nodes)).await {
+    match server.node.change_members(change).await {
         Ok(()) => build_json(&json!({})),
         Err(error @ MemberChangeError::Unavailable) => build_problem(503, "metadata_unavailable", error),
         Err(error @ MemberChangeError::UnknownNode(_)) => build_problem(404, "unknown_node", error),

@@ -49,6 +49,8 @@ pub use cluster_settings::normalize_cluster_settings;
 pub use memory::ReleaseFreeMemory;
 pub use process::run_server;
 pub use settings::{Settings, SettingsError};
-pub use tailwater_node::{ClusterStatus, NodeState, NodeStatus, RecoveryPlan, get_report_interval};
+pub use tailwater_node::{
+    ClusterLayout, ClusterStatus, NodeState, NodeStatus, RecoveryPlan, get_report_interval,
+};
 pub use tailwater_tiering::{MISSING_SEGMENTS_MESSAGE, Ownership};
 pub use top::{ClusterLoad, LoadEntry};

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use serde_json::{Value, json};
-use tailwater_server::{ClusterStatus, NodeState};
+use tailwater_server::{ClusterLayout, ClusterStatus, NodeState};
 use tailwater_types::{DelimiterError, PartitionDelimiter};
 use ureq::http::{Response, StatusCode};
 use ureq::{Agent, Body};
@@ -50,9 +50,8 @@ enum Operation {
         groups: u32,
         #[command(flatten)]
         partition: PartitionArgs,
-        /// Replicas of each group: 1, 3 or 5 [default: 3, or 1 on a single node]
-        #[arg(long)]
-        replicas: Option<u8>,
+        #[command(flatten)]
+        replication: ReplicationArgs,
         /// How long to wait for the seeds to start and the groups to elect leaders
         #[arg(long, default_value = "30s", value_parser = tailwater_text::parse_duration)]
         timeout: Duration,
@@ -68,9 +67,8 @@ enum Operation {
         /// Finish without missing objects, which loses their bytes and can bring deleted streams back. Also applies to a restore that has started
         #[arg(long)]
         accept_loss: bool,
-        /// Replicas of each group: 1, 3 or 5 [default: 3, or 1 on a single node]
-        #[arg(long)]
-        replicas: Option<u8>,
+        #[command(flatten)]
+        replication: ReplicationArgs,
         /// How long to wait for the seeds to start. The restore itself has no time limit, and continues
         /// if this command is interrupted
         #[arg(long, default_value = "30s", value_parser = tailwater_text::parse_duration)]
@@ -102,6 +100,9 @@ enum Operation {
     Resume,
     /// Raise the cluster version once all nodes run the new release. The previous release is refused afterwards
     FinalizeUpgrade,
+    /// Migrate to triples, which copies about 40% of the replicas and cannot be undone. In a cluster of triples, stop
+    /// waiting for the return or replacement of the nodes that have left
+    FormTriples,
     /// Move all replicas off nodes, which stay members
     Drain(MemberArgs),
     /// Let drained nodes hold replicas again
@@ -129,6 +130,29 @@ enum Operation {
     Recover(recover::RecoverArgs),
 }
 
+/// The arguments that `cluster init` and `cluster restore` share.
+#[derive(clap::Args)]
+struct ReplicationArgs {
+    /// Replicas of each group: 1, 3 or 5 [default: 3, or 1 on a single node]
+    #[arg(long)]
+    replicas: Option<u8>,
+    /// `triples`: a node shares groups only with one node for each further replica. `cells`: with about nine nodes
+    /// [default: triples from 18 nodes]
+    #[arg(long)]
+    layout: Option<ClusterLayout>,
+}
+
+impl ReplicationArgs {
+    fn extend_request(&self, mut request: Value) -> Value {
+        request["replicas"] = json!(self.replicas);
+        // Release 0.4 refuses this field, even if it is null.
+        if let Some(layout) = self.layout {
+            request["layout"] = json!(layout);
+        }
+        request
+    }
+}
+
 /// The argument that `cluster init` and `dev` share.
 #[derive(clap::Args)]
 pub struct PartitionArgs {
@@ -149,20 +173,22 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
     let agent = build_agent(&args.credentials.load_credentials()?, REQUEST_TIMEOUT)?;
     let client = ClusterClient { agent, base_url: format!("{endpoint}/v1/cluster") };
     let output = match args.operation {
-        Operation::Init { groups, partition, replicas, timeout } => {
+        Operation::Init { groups, partition, replication, timeout } => {
             let start_time = Instant::now();
             let is_expired = || start_time.elapsed() >= timeout;
             client.bootstrap_cluster(
                 "init",
-                json!({ "groups": groups, "partition_delimiter": partition.partition_delimiter, "replicas": replicas }),
+                replication.extend_request(
+                    json!({ "groups": groups, "partition_delimiter": partition.partition_delimiter }),
+                ),
                 is_expired,
             )?;
             format_status(&client.wait_for_leaders(is_expired)?)
         }
-        Operation::Restore { from, branch, accept_loss, replicas, timeout } => {
+        Operation::Restore { from, branch, accept_loss, replication, timeout } => {
             let start_time = Instant::now();
-            let request =
-                json!({ "from": from, "branch": branch, "accept_loss": accept_loss, "replicas": replicas });
+            let request = replication
+                .extend_request(json!({ "from": from, "branch": branch, "accept_loss": accept_loss }));
             client.bootstrap_cluster("restore", request, || start_time.elapsed() >= timeout)?;
             print_notice!("Restoring. Each group becomes available when all of its objects are copied.");
             format_status(&client.wait_for_restore(accept_loss)?)
@@ -194,6 +220,10 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
             "Every group is available, even if the bucket could not be checked.".into()
         }
         Operation::FinalizeUpgrade => client.finalize_upgrade()?,
+        Operation::FormTriples => {
+            client.post_operation("form-triples", json!({}), REQUEST_TIMEOUT)?;
+            "The groups move into triples. `tailwater cluster status` shows how many are left.".into()
+        }
         Operation::Drain(args) => {
             format_status(&client.change_members("drain", &args, |state| state == NodeState::Drained)?)
         }

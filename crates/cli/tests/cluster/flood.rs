@@ -74,6 +74,7 @@ pub(crate) const ROUTES: &[(&str, &str, Headers<'_>, &str)] = &[
     ("Admin", "POST /v1/cluster/resume", &[], ""),
     ("Admin", "POST /v1/cluster/trust-disk", &[], "{}"),
     ("Admin", "POST /v1/cluster/finalize-upgrade", &[], ""),
+    ("Admin", "POST /v1/cluster/form-triples", &[], ""),
     ("Admin", "POST /v1/cluster/drain", &[], r#"{"nodes":[99]}"#),
     ("Admin", "POST /v1/cluster/undrain", &[], r#"{"nodes":[99]}"#),
     ("Admin", "POST /v1/cluster/remove", &[], r#"{"nodes":[99]}"#),

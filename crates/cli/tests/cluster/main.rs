@@ -43,6 +43,7 @@ mod tail_sets;
 mod tails;
 mod tiering;
 mod tls;
+mod triples;
 mod upgrades;
 mod user_text;
 mod worker_roles;

@@ -115,6 +115,7 @@ impl ClusterView {
             coordination: Mutex::default(),
             observed_positions: Mutex::default(),
             informed_observers: Mutex::default(),
+            queue_delays: Mutex::default(),
         }
     }
 

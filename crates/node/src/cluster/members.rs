@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tailwater_placement::{MapVersion, MemberChange, MemberChangeError, MemberState};
+use tailwater_placement::{ClusterLayout, MapVersion, MemberChange, MemberChangeError, MemberState};
 use tailwater_types::{ClusterId, NodeId};
 use tokio::time::sleep;
 
@@ -24,6 +24,13 @@ type ChangeResult = Result<(), MemberChangeError>;
 impl ClusterView {
     /// Makes one attempt. A request is forwarded at most once.
     pub(crate) async fn submit_member_change(&self, change: MemberChange, may_forward: bool) -> ChangeResult {
+        // The coordinator may run the previous release, and so may any node that would take over from it.
+        let cluster_version = self.node.versions.get_cluster_version();
+        if change == MemberChange::FormTriples
+            && cluster_version < ClusterLayout::Triples.get_required_version()
+        {
+            return Err(MemberChangeError::UnfinalizedUpgrade(cluster_version));
+        }
         let receiver = self.coordination.lock().as_mut().map(|state| state.queue_request(change.clone()));
         let address = self.find_coordinator().and_then(|node| self.node.addresses.find_address(node));
         let result = match (receiver, address.filter(|_| may_forward)) {

@@ -1,5 +1,7 @@
 //! The messages between the nodes' cluster services.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{MapChanges, MapVersion, NodeReport};
 use tailwater_tiering::{BranchId, OwnerHeartbeat, OwnerSessionId, Ownership};
@@ -30,6 +32,9 @@ pub(crate) enum ClusterMessage {
     Presence(Presence),
     /// From an observer that lacks the generations which a `Presence` refers to.
     GenerationsRequest,
+    /// To the coordinator, which answers with the median. See [`super::queue_delays`].
+    QueueDelay(Duration),
+    MedianQueueDelay(Duration),
 }
 
 /// What one node can tell another about the map.

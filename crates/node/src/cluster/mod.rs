@@ -11,6 +11,7 @@ mod members;
 mod message;
 mod peer_lists;
 mod presence;
+mod queue_delays;
 mod route_table;
 mod routes;
 pub(crate) mod service;
@@ -61,6 +62,7 @@ pub(crate) struct ClusterView {
     observed_positions: Mutex<BTreeMap<NodeId, (MapVersion, Vec<presence::ObservedRun>)>>,
     /// The observers to which this node has sent its latest generations, and that have not asked for them since.
     informed_observers: Mutex<BTreeSet<NodeId>>,
+    queue_delays: Mutex<queue_delays::QueueDelays>,
 }
 
 impl ClusterView {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tailwater_placement::{ClusterMap, MemberState, NodeReport};
+use tailwater_placement::{ClusterLayout, ClusterMap, MemberState, NodeReport};
 use tailwater_types::{ByteString, GroupId, NodeId, NodeRoute, RouteMap, Slowness, Term};
 
 use super::drain_plan::{DrainPlan, plan_drain};
@@ -169,13 +169,14 @@ impl RouteTable {
 
     /// Returns whether the cluster can spare `own_node`. Unready nodes go first, and then those ejected
     /// ones that are at least as slow. IDs break ties only among ejected nodes, because displacing an
-    /// equally slow one would gain nothing.
+    /// equally slow one would gain nothing. In triples, none of its `peers` may go first.
     pub fn may_eject(
         &self,
         own_node: NodeId,
         own_slowness: Slowness,
         is_ejected: bool,
         map: &ClusterMap,
+        peers: &[NodeId],
     ) -> bool {
         let iter_active_nodes =
             || map.iter_members().filter(|(_, member)| member.state == MemberState::Active);
@@ -193,7 +194,9 @@ impl RouteTable {
             Some(Readiness::Ready) | None => false,
         };
         let rank = iter_active_nodes().filter(|(node, _)| ranks_first(*node)).count();
-        rank < (iter_active_nodes().count() / EJECTION_DIVISOR).max(1)
+        let is_needed_by_triple =
+            map.get_layout() == ClusterLayout::Triples && peers.iter().any(|&peer| ranks_first(peer));
+        rank < (iter_active_nodes().count() / EJECTION_DIVISOR).max(1) && !is_needed_by_triple
     }
 
     /// A group without a reported leader has its preferred one. A node knows its own endpoint best.
@@ -240,7 +243,10 @@ impl RouteTable {
 
 #[cfg(test)]
 mod tests {
-    use tailwater_placement::Member;
+    use std::sync::Arc;
+
+    use tailwater_placement::{BootstrapLayout, ClusterDescriptor, Member, NodeDescriptor};
+    use tailwater_types::{ClusterId, RunId};
 
     use super::*;
 
@@ -283,7 +289,7 @@ mod tests {
         let list_ejectable_nodes = |table: &RouteTable, node_count, is_ejected| {
             let map = build_map(node_count);
             (1..=node_count)
-                .filter(|&id| table.may_eject(NodeId(id), Slowness::Moderate, is_ejected, &map))
+                .filter(|&id| table.may_eject(NodeId(id), Slowness::Moderate, is_ejected, &map, &[]))
                 .collect::<Vec<_>>()
         };
         let mut table = RouteTable::default();
@@ -297,7 +303,34 @@ mod tests {
         assert_eq!(list_ejectable_nodes(&table, 12, true), [1]);
 
         (1..=3).for_each(|id| set_readiness(&mut table, id, Readiness::AwaitingEjection));
-        let may_eject = |id| table.may_eject(NodeId(id), Slowness::Severe, false, &build_map(3));
+        let may_eject = |id| table.may_eject(NodeId(id), Slowness::Severe, false, &build_map(3), &[]);
         assert_eq!([1, 2, 3].map(may_eject), [true, false, false]);
+    }
+
+    #[test]
+    fn eject_at_most_one_node_of_a_triple() {
+        let describe_node = |id| NodeDescriptor {
+            id: NodeId(id),
+            run_id: RunId(0),
+            zone: String::new(),
+            address: String::new(),
+        };
+        let map = ClusterMap::create_initial(&ClusterDescriptor {
+            cluster_id: ClusterId(0),
+            group_count: 12,
+            replica_count: 3,
+            nodes: (0..18).map(describe_node).collect(),
+            restore_source: None,
+            bootstrap_layout: BootstrapLayout::Triples,
+            partition_delimiter: None,
+        });
+        let (map, mut peers, mut table) = (Arc::new(map), PeerLists::default(), RouteTable::default());
+        peers.update_lists(&map);
+        // Nodes 0 and 1 have ejected themselves at the same time.
+        [0, 1].into_iter().for_each(|id| set_readiness(&mut table, id, Readiness::Ejected(Slowness::Severe)));
+        set_readiness(&mut table, 3, Readiness::Unready);
+        let may_eject =
+            |id| table.may_eject(NodeId(id), Slowness::Severe, id < 2, &map, &peers.get_peers(NodeId(id)));
+        assert_eq!([0, 1, 2, 4, 6].map(may_eject), [true, false, false, false, true]);
     }
 }

@@ -48,8 +48,8 @@ impl RoutePublisher {
     }
 
     pub(crate) fn may_eject_itself(&self, slowness: Slowness, is_ejected: bool) -> bool {
-        let map = self.cluster.get_map();
-        self.state.lock().table.may_eject(self.node.config.node_id, slowness, is_ejected, &map)
+        let (node, map, state) = (self.node.config.node_id, self.cluster.get_map(), self.state.lock());
+        state.table.may_eject(node, slowness, is_ejected, &map, &state.peers.get_peers(node))
     }
 
     pub(crate) fn has_other_ready_node(&self) -> bool {

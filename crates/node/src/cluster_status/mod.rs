@@ -9,7 +9,9 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tailwater_placement::{ClusterMap, GroupReport, Member, MemberState, NodeReport, RemainingSeconds};
+use tailwater_placement::{
+    ClusterLayout, ClusterMap, GroupReport, Member, MemberState, NodeReport, RemainingSeconds,
+};
 use tailwater_tiering::Ownership;
 use tailwater_types::{ClusterId, GroupId, NodeId, extensible};
 
@@ -129,6 +131,9 @@ pub struct ClusterStatus {
     pub remedies: Vec<String>,
     /// Voters in each group.
     pub replicas: u8,
+    /// The layout that the groups have, or are moving to.
+    #[serde(default)]
+    pub layout: ClusterLayout,
     /// All nodes that are not removed, in ascending order of ID.
     pub nodes: Vec<NodeStatus>,
 }
@@ -498,6 +503,7 @@ impl StatusCollector {
                 .map(|(group, cause)| (group.0, cause.clone()))
                 .collect(),
             replicas: map.replica_count,
+            layout: map.get_layout(),
             remedies,
             nodes,
         };

@@ -25,6 +25,8 @@ const DELAY_TIME_CONSTANT: Duration = Duration::from_millis(400);
 const MIN_REFERENCE_DELAY: Duration = Duration::from_millis(6);
 /// With fewer busy peers, moving leaderships would only move the bottleneck.
 const MIN_PEER_COUNT: usize = 3;
+/// For this long after its catch-up, a node that has started may be slow only because its caches are cold.
+const WARM_UP_TIME: Duration = Duration::from_secs(20);
 /// The time for each increase of a node that was impaired, but has not shed leaderships.
 const STARTUP_INTERVAL: Duration = Duration::from_millis(300);
 /// The time for each increase below and above the ceiling of a node that has been slow.
@@ -53,6 +55,10 @@ pub(super) struct WeightController {
     settling_time: Duration,
     /// Whether the catch-up after the start has ended.
     has_started: bool,
+    /// The remaining time for which slowness does not lower the ceiling, and so cannot exhaust the weight.
+    warm_up_time: Duration,
+    /// The median queue delay of the whole cluster. Only triples have one.
+    cluster_queue_delay: Option<Duration>,
 }
 
 impl Default for WeightController {
@@ -65,6 +71,8 @@ impl Default for WeightController {
             fast_time: Duration::ZERO,
             settling_time: Duration::ZERO,
             has_started: false,
+            warm_up_time: WARM_UP_TIME,
+            cluster_queue_delay: None,
         }
     }
 }
@@ -112,6 +120,24 @@ impl WeightController {
         self.capacity
     }
 
+    pub fn set_cluster_queue_delay(&mut self, median: Option<Duration>) {
+        self.cluster_queue_delay = median;
+    }
+
+    /// Returns the queue delay with which this node compares its own, given those of its busy peers in ascending order.
+    ///
+    /// A node of a triple must be slower than both its peers and the cluster. So only one of them sheds groups, and
+    /// none does while they carry the groups of the third.
+    fn find_reference_delay(&self, peer_delays: &[Duration], shards: &[ShardHealth]) -> Option<Duration> {
+        match peer_delays {
+            _ if peer_delays.len() >= MIN_PEER_COUNT => Some(peer_delays[peer_delays.len() / 2]),
+            &[_, slower_delay] if !has_few_followers(shards) => {
+                Some(self.cluster_queue_delay?.max(slower_delay))
+            }
+            _ => None,
+        }
+    }
+
     /// Returns whether slowness has left the node no more leaderships to give up.
     pub fn is_exhausted(&self) -> bool {
         self.capacity.weight == MIN_WEIGHT && self.ceiling < LeaderCapacity::MAX_WEIGHT
@@ -129,6 +155,9 @@ impl WeightController {
         });
         // A start is no sign of slowness. In a rolling restart, the node must take its share of the next zone's groups.
         self.has_started |= !is_impaired;
+        if self.has_started {
+            self.warm_up_time = self.warm_up_time.saturating_sub(window.duration);
+        }
         if is_impaired && self.has_started {
             (self.capacity.weight, self.ratio, self.fast_time) = (MIN_WEIGHT, 1.0, Duration::ZERO);
             return;
@@ -138,9 +167,10 @@ impl WeightController {
             return;
         }
         let peer_delays = list_peer_queue_delays(shards);
-        let ratio = window.delay.filter(|_| peer_delays.len() >= MIN_PEER_COUNT).map_or(1.0, |delay| {
+        let reference_delay = self.find_reference_delay(&peer_delays, shards);
+        let ratio = window.delay.zip(reference_delay).map_or(1.0, |(delay, reference_delay)| {
             // The node's own minimum is part of the reference, so a distant zone is not slow.
-            let reference = MIN_REFERENCE_DELAY.max(delay.min + peer_delays[peer_delays.len() / 2]);
+            let reference = MIN_REFERENCE_DELAY.max(delay.min + reference_delay);
             delay.mean.div_duration_f64(reference).min(MAX_WINDOW_RATIO)
         });
         self.ratio = window.update_average(self.ratio, ratio, RATIO_TIME_CONSTANT);
@@ -155,7 +185,7 @@ impl WeightController {
     /// The ratio starts again from the lower threshold, so a slower node takes the next step sooner.
     fn decrease_weight(&mut self) {
         let reduce_weight = |weight: u8| MIN_WEIGHT.max(weight * 3 / 4);
-        if !std::mem::replace(&mut self.is_decreasing, true) {
+        if self.warm_up_time.is_zero() && !std::mem::replace(&mut self.is_decreasing, true) {
             self.ceiling = reduce_weight(self.ceiling);
         }
         self.capacity.weight = reduce_weight(self.capacity.weight);
@@ -184,6 +214,10 @@ mod tests {
 
     use super::*;
 
+    fn create_warm_controller() -> WeightController {
+        WeightController { warm_up_time: Duration::ZERO, ..WeightController::default() }
+    }
+
     /// The peers commit in 8 ms, and in 2 ms at best. `build_window` gets the window's index and the weight.
     /// Returns the weight after each window.
     fn run_windows(
@@ -203,7 +237,7 @@ mod tests {
 
     #[test]
     fn take_leaderships_at_once_after_start_and_gradually_after_later_impairment() {
-        let mut controller = WeightController::default();
+        let mut controller = create_warm_controller();
         for expected_weights in [[32; 3], [1, 16, 32]] {
             controller.update_weight(CommitWindow::create(8.0, 2), &[], true);
             let weights = run_windows(&mut controller, 100, |_, _| CommitWindow::create(8.0, 2));
@@ -214,7 +248,7 @@ mod tests {
     #[test]
     fn settle_below_weight_that_saturates_node() {
         let get_delay_ms = |weight| if weight > 16.0 { 25.0 } else { 9.0 };
-        let weights = run_windows(&mut WeightController::default(), 6000, |_, weight| {
+        let weights = run_windows(&mut create_warm_controller(), 6000, |_, weight| {
             CommitWindow::create(get_delay_ms(weight), 2)
         });
         assert!(weights[15] <= 16, "the weight is {} after 1.5 s", weights[15]);
@@ -228,7 +262,7 @@ mod tests {
         let get_min_weight = |period| {
             let build_window =
                 |index, _| CommitWindow::create(if index % period < 2 { 200.0 } else { 8.0 }, 2);
-            run_windows(&mut WeightController::default(), 200, build_window).into_iter().min()
+            run_windows(&mut create_warm_controller(), 200, build_window).into_iter().min()
         };
         assert_eq!([get_min_weight(30), get_min_weight(5)], [Some(32), Some(MIN_WEIGHT)]);
     }
@@ -246,7 +280,7 @@ mod tests {
             };
             let peer_delay = build_window(peer_commit_ms, peer_queue_ms, &shards).delay.unwrap();
             shards[0].peer_commit_delays = (1..4).map(|id| (NodeId(id), peer_delay)).collect();
-            let mut controller = WeightController::default();
+            let mut controller = create_warm_controller();
             // The nine steps to the lowest weight take 24 s.
             for _ in 0..240 {
                 controller.update_weight(build_window(commit_ms, queue_ms, &shards), &shards, false);
@@ -267,7 +301,7 @@ mod tests {
             (1..4).map(|id| (NodeId(id), CommitWindow::create(24.0, 4).delay.unwrap())).collect();
         let shards =
             [ShardHealth { peer_commit_delays, peer_count: 6, impaired_peer_count: 3, ..Default::default() }];
-        let mut controller = WeightController::default();
+        let mut controller = create_warm_controller();
         for (window_count, delay_ms, expected_weight) in [(30, 44.0, 24), (100, 24.0, 32)] {
             (0..window_count)
                 .for_each(|_| controller.update_weight(CommitWindow::create(delay_ms, 4), &shards, false));
@@ -286,7 +320,7 @@ mod tests {
                 shedding_peer_count,
                 ..Default::default()
             }];
-            let mut controller = WeightController::default();
+            let mut controller = create_warm_controller();
             // The host takes the CPU for one second in twenty.
             for index in 0..3000 {
                 let window = CommitWindow::create(if index % 200 < 10 { 30.0 } else { 8.0 }, 2);
@@ -300,8 +334,87 @@ mod tests {
 
     #[test]
     fn keep_weight_in_distant_zone() {
-        let weights =
-            run_windows(&mut WeightController::default(), 100, |_, _| CommitWindow::create(47.0, 40));
+        let weights = run_windows(&mut create_warm_controller(), 100, |_, _| CommitWindow::create(47.0, 40));
         assert_eq!(weights, [32; 100]);
+    }
+
+    #[test]
+    fn regain_weight_at_once_after_slowness_of_cold_caches() {
+        let mut controller = WeightController::default();
+        let mut run_phase = |window_count, delay_ms| {
+            run_windows(&mut controller, window_count, |_, _| CommitWindow::create(delay_ms, 2));
+            (controller.capacity.weight, controller.is_exhausted())
+        };
+        assert_eq!(run_phase(150, 30.0), (MIN_WEIGHT, false));
+        assert_eq!(run_phase(120, 8.0), (LeaderCapacity::MAX_WEIGHT, false));
+        assert_eq!(run_phase(150, 30.0), (MIN_WEIGHT, true));
+    }
+
+    /// Runs the controllers of one triple for ten minutes, in a cluster whose nodes commit in 8 ms. `get_delay_ms` gets
+    /// a node's index, the window's index, and the node's groups relative to its share. It returns `None` while the node
+    /// is down. Returns the weights after each window.
+    fn run_triple(get_delay_ms: impl Fn(usize, usize, f64) -> Option<f64>) -> Vec<[u8; 3]> {
+        let mut controllers = [(); 3].map(|()| create_warm_controller());
+        let run_window = |window_index| {
+            let is_up = [0, 1, 2].map(|node| get_delay_ms(node, window_index, 1.0).is_some());
+            let capacities = controllers.each_ref().map(WeightController::get_capacity);
+            let get_shed_ratio = |node: usize| match is_up[node] {
+                true => 1.0 - f64::from(capacities[node].weight) / f64::from(LeaderCapacity::MAX_WEIGHT),
+                false => 1.0,
+            };
+            for (node, controller) in controllers.iter_mut().enumerate() {
+                let peers = [(node + 1) % 3, (node + 2) % 3];
+                let load = 1.0 - get_shed_ratio(node) + peers.map(get_shed_ratio).iter().sum::<f64>() / 2.0;
+                let Some(delay_ms) = get_delay_ms(node, window_index, load) else { continue };
+                let live_peers = peers.into_iter().filter(|&peer| is_up[peer]);
+                let find_delay = |peer: usize| Some((NodeId(peer as u32), capacities[peer].commit_delay?));
+                let shards = [ShardHealth {
+                    peer_count: 2,
+                    impaired_peer_count: 2 - live_peers.clone().count(),
+                    shedding_peer_count: live_peers
+                        .clone()
+                        .filter(|&peer| get_shed_ratio(peer) > 0.0)
+                        .count(),
+                    peer_commit_delays: live_peers.filter_map(find_delay).collect(),
+                    ..Default::default()
+                }];
+                controller.set_cluster_queue_delay(Some(Duration::from_millis(6)));
+                controller.update_weight(
+                    exclude_follower_delay(CommitWindow::create(delay_ms, 2), &shards),
+                    &shards,
+                    false,
+                );
+            }
+            controllers.each_ref().map(|controller| controller.capacity.weight)
+        };
+        (0..6000).map(run_window).collect()
+    }
+
+    #[test]
+    fn shed_groups_to_two_peers_without_oscillation() {
+        // Node 0 saturates at half of its share. The delay of its peers grows with their load.
+        let weights =
+            run_triple(|node, _, load| Some(if node == 0 && load > 0.5 { 30.0 } else { 2.0 + 6.0 * load }));
+        assert!(weights[25][0] <= 16, "the weight is {} after 2.5 s", weights[25][0]);
+        let slow_count = weights.iter().filter(|weights| weights[0] > 16).count();
+        assert!(slow_count < 180, "{slow_count} of 6000 windows are slow");
+        assert!(weights.iter().all(|weights| weights[0] >= 9 && weights[1..] == [32, 32]));
+    }
+
+    #[test]
+    fn keep_weights_of_triple_while_one_node_restarts() {
+        // Half as many groups again take three times as long. The node is down for 30 s of every minute.
+        let weights = run_triple(|node, window_index, load| {
+            (node > 0 || window_index % 600 < 300).then_some(if load > 1.0 { 24.0 } else { 8.0 })
+        });
+        assert!(weights.iter().all(|weights| *weights == [32; 3]));
+    }
+
+    #[test]
+    fn keep_weight_unless_slower_than_both_peers_and_the_cluster() {
+        for delays_ms in [[9.0, 3.0, 3.0], [30.0, 30.0, 8.0], [30.0; 3]] {
+            let weights = run_triple(|node, _, _| Some(delays_ms[node]));
+            assert_eq!(weights.iter().min(), Some(&[32; 3]), "{delays_ms:?}");
+        }
     }
 }

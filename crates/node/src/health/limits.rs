@@ -46,6 +46,10 @@ impl LoadController {
         !self.weight.is_exhausted()
     }
 
+    pub fn set_cluster_queue_delay(&mut self, median: Option<Duration>) {
+        self.weight.set_cluster_queue_delay(median);
+    }
+
     /// `elapsed` is the time since the last call.
     pub fn update_limits(
         &mut self,

@@ -154,6 +154,7 @@ impl HealthMonitor {
             <= usize::from(self.cluster.is_coordinator() && !self.cluster.has_other_replicas())
             && self.cluster.are_reports_unanswered();
         let impairment = if is_cut_off { Some(Impairment::CutOff) } else { impairment };
+        health.load.set_cluster_queue_delay(self.cluster.find_median_queue_delay());
         health.load.update_limits(
             &shards,
             self.measure_background_load(&shards),

@@ -24,6 +24,7 @@ mod restore_branches;
 mod retention;
 mod sole_voters;
 mod store_binding;
+mod triples;
 mod upgrades;
 mod worker_roles;
 

@@ -14,7 +14,8 @@ use crate::Shard;
 /// A slow node's delay exceeds that of comparable nodes by these factors.
 const MODERATE_DELAY_FACTOR: u32 = 2;
 const SEVERE_DELAY_FACTOR: u32 = 4;
-/// With fewer followers, a comparison is too noisy and one node too valuable for moderate slowness to count.
+/// Moderate slowness counts only among this many followers, or among all peers if the cluster has this many other
+/// nodes. Otherwise a comparison is too noisy, or one node too valuable.
 const MIN_FOLLOWER_COUNT_FOR_MODERATE: usize = 4;
 /// Differences among shorter delays do not matter to a client.
 const MIN_REFERENCE_DELAY: Duration = Duration::from_millis(4);
@@ -107,6 +108,13 @@ impl FailureDetector {
         delays.get(delays.len().saturating_sub(1) / 2).copied()
     }
 
+    fn can_detect_moderate_slowness(&self) -> bool {
+        let follower_count = self.iter_delays().count();
+        follower_count >= MIN_FOLLOWER_COUNT_FOR_MODERATE
+            || (self.zones.len() > MIN_FOLLOWER_COUNT_FOR_MODERATE
+                && follower_count >= self.get_replication_peers().len())
+    }
+
     /// Returns `None` unless `node` and some other node have recent samples.
     ///
     /// A distant zone is not slow. So a node is compared with the others of its zone, and if there is
@@ -124,9 +132,7 @@ impl FailureDetector {
         let delay = meter.get_delay()? + self.compute_penalty(node);
         Some(if delay > reference * SEVERE_DELAY_FACTOR {
             Slowness::Severe
-        } else if delay > reference * MODERATE_DELAY_FACTOR
-            && self.iter_delays().count() >= MIN_FOLLOWER_COUNT_FOR_MODERATE
-        {
+        } else if delay > reference * MODERATE_DELAY_FACTOR && self.can_detect_moderate_slowness() {
             Slowness::Moderate
         } else {
             Slowness::None
@@ -164,6 +170,14 @@ mod tests {
         assert_eq!(list_slow_nodes("aaaaa", &[&[1, 9, 7, 4]]), [2]);
         assert_eq!(list_slow_nodes("aa", &[&[900]]), []);
         assert_eq!(list_slow_nodes("abbcc", &[&[4, 4, 4, 100]]), [4]);
+    }
+
+    #[test]
+    fn report_moderate_slowness_of_one_of_two_peers_only_in_a_larger_cluster() {
+        assert_eq!(list_slow_nodes("abcabc", &[&[3, 3], &[3, 11]]), [2]);
+        assert_eq!(list_slow_nodes("abcabc", &[&[3, 3], &[11, 12]]), []);
+        assert_eq!(list_slow_nodes("abcabc", &[&[3, 10], &[3, 11]]), []);
+        assert_eq!(list_slow_nodes("abc", &[&[3, 3], &[3, 11]]), []);
     }
 
     #[test]

@@ -15,10 +15,10 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
     let Some(cluster_id) = &status.cluster_id else {
         return format!("Node {} has no cluster. Run `tailwater cluster init`.", status.node_id);
     };
-    let ClusterStatus { groups_available, groups_total, replicas, map_version, .. } = status;
+    let ClusterStatus { groups_available, groups_total, replicas, layout, map_version, .. } = status;
     let mut lines = vec![
         format!(
-            "Cluster {cluster_id}: {groups_available} of {groups_total} groups available, {replicas} replicas each"
+            "Cluster {cluster_id}: {groups_available} of {groups_total} groups available, {replicas} replicas each, in {layout}"
         ),
         format!(
             "Groups: {} unavailable, {} unknown, {} under-replicated, {} moving, {}",

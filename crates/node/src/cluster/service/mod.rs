@@ -102,6 +102,10 @@ impl ClusterAgent {
                 Ok(ClusterMessage::GenerationsRequest) => {
                     _ = self.cluster.informed_observers.lock().remove(&source)
                 }
+                Ok(ClusterMessage::QueueDelay(delay)) => self.cluster.answer_queue_delay(source, delay),
+                Ok(ClusterMessage::MedianQueueDelay(median)) => {
+                    self.cluster.record_median_queue_delay(median)
+                }
                 Err(error) => tracing::debug!(%source, %error, "ignoring an unknown control message"),
             }
         }
@@ -182,6 +186,8 @@ impl ClusterAgent {
                     admission_version: self.node.get_admission_version(),
                 },
             );
+            self.cluster
+                .report_queue_delay(destination, self.health.get_limits().leader_capacity.commit_delay);
 
             // The jitter spreads the reports that one announcement has synchronized.
             let jitter = 0.75 + 0.25 * self.node.generate_random_fraction();

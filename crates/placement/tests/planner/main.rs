@@ -1,5 +1,7 @@
 //! The planner against a model of nodes whose groups finish each move one report later.
 
+mod triples;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -49,6 +51,23 @@ fn describe_node(id: u32, zone: char) -> NodeDescriptor {
 impl Model {
     /// Bootstraps a cluster with one node for each character of `zones`.
     fn create_cluster(zones: &str, group_count: u32, replica_count: u8) -> Self {
+        Self::create_with_layout(zones, group_count, replica_count, BootstrapLayout::Cells)
+    }
+
+    fn create_with_layout(zones: &str, group_count: u32, replica_count: u8, layout: BootstrapLayout) -> Self {
+        let mut model = Self::bootstrap(zones, group_count, replica_count, layout);
+        model.run_for(100);
+        (model.copied_replica_count, model.transfer_count) = (0, 0);
+        model
+    }
+
+    /// Returns a cluster whose planner has not run yet.
+    fn bootstrap(
+        zones: &str,
+        group_count: u32,
+        replica_count: u8,
+        bootstrap_layout: BootstrapLayout,
+    ) -> Self {
         let nodes = (0..).zip(zones.chars()).map(|(id, zone)| describe_node(id, zone)).collect();
         let map = ClusterMap::create_initial(&ClusterDescriptor {
             cluster_id: ClusterId(0),
@@ -56,10 +75,10 @@ impl Model {
             replica_count,
             restore_source: None,
             partition_delimiter: None,
-            bootstrap_layout: BootstrapLayout::Cells,
+            bootstrap_layout,
             nodes,
         });
-        let mut model = Self {
+        Self {
             planner: Planner::new(CONFIG, &map, Duration::ZERO),
             now: Duration::ZERO,
             voters: map.groups.iter().map(|placement| placement.voters.clone()).collect(),
@@ -76,10 +95,7 @@ impl Model {
             copied_replica_count: 0,
             transfer_count: 0,
             map,
-        };
-        model.run_for(100);
-        (model.copied_replica_count, model.transfer_count) = (0, 0);
-        model
+        }
     }
 
     fn send_reports(&mut self) {
