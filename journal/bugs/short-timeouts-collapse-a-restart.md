@@ -41,6 +41,8 @@ Refusing whole batches before they are parsed was not tried, for lack of time.
 
 **Tests.** `keep_queue_short_while_clients_repeat_waiting_writes` and `shed_nothing_for_duplicates_of_failover_or_without_queue` in `crates/router/tests/router/overload.rs`. Only the benchmark covers the short refusals. `tests/known-bugs/ignored_retry_after_collapses_throughput.py` is expected to fail.
 
+Since f6815e5f, the copy of a recent append needs [no search](../receipt-cache.md), which halves its cost.
+
 ## What remains
 
 The restart on 48 machines collapsed again at ed7b4c5e. The six generators had 37 million timeouts of appends and 33 million of reads, and got only 0.6 million refusals. A node had 6,000-10,000 requests a second instead of 1,600,
