@@ -3,6 +3,7 @@ import type { RequestClass } from "./endpoints.js";
 import type { HttpResponse } from "./http.js";
 import type { Incarnation } from "./incarnation.js";
 import type { ResultHeaders } from "./protocol.js";
+import type { ResumeTicket } from "./resume-tickets.js";
 import { RetryState } from "./retry.js";
 import type { RoutedStream } from "./routes.js";
 import { CAN_SHARE_WORK } from "./runtime.js";
@@ -28,6 +29,7 @@ export class Connection implements RoutedStream {
   /** Whether `loadToken` must complete before the next request. */
   needsToken: boolean;
   #tokenRequest: Promise<void> | undefined;
+  #resumeTicket: ResumeTicket | undefined;
 
   constructor(
     readonly name: string,
@@ -42,6 +44,14 @@ export class Connection implements RoutedStream {
   discardToken(): boolean {
     this.needsToken = typeof this.transport.options.token === "function";
     return this.needsToken;
+  }
+
+  /** Returns the ticket of the current token. */
+  getResumeTicket(): ResumeTicket | undefined {
+    const { token, transport } = this;
+    if (this.#resumeTicket?.token !== token)
+      this.#resumeTicket = token ? transport.resumeTickets.getTicket(token) : undefined;
+    return this.#resumeTicket;
   }
 
   async loadToken(signal: AbortSignal | undefined): Promise<void> {
@@ -85,7 +95,9 @@ export class Connection implements RoutedStream {
             ? transport.startRead(timeoutCount, signal)
             : transport.startAttempt(timeoutCount, 0, signal);
           try {
-            const response = await transport.fetchResponse(endpoint, request, this.token, attempt);
+            const isPage = isRead && request.path.startsWith("/v1/stream/");
+            const sentRequest = isPage ? { ...request, ticket: this.getResumeTicket() } : request;
+            const response = await transport.fetchResponse(endpoint, sentRequest, this.token, attempt);
             if (response.status !== (request.expectedStatus ?? response.status))
               throw new Error(
                 `the response has status ${response.status} instead of ${request.expectedStatus}`,

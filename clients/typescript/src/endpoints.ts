@@ -70,6 +70,8 @@ export class Endpoint {
   };
   /** The last time at which it has acknowledged an append. */
   acknowledgementTime = Number.NEGATIVE_INFINITY;
+  /** Whether the route map shows that its node is about to stop. It then gets every request but new live reads. */
+  isDraining = false;
   /** The last failure of the endpoint as a whole. A successful response clears it. */
   failure: { time: number; error: unknown } | undefined;
 

@@ -5,6 +5,7 @@
 
 import { type Attempt, IdleTimeoutError } from "./attempt.js";
 import { completeBarriers } from "./barriers.js";
+import { createCancellableGenerator } from "./cancellable-generator.js";
 import type { Connection } from "./connection.js";
 import type { Endpoint } from "./endpoints.js";
 import { hasErrorCode } from "./errors.js";
@@ -22,6 +23,7 @@ import {
   type RawChunk,
 } from "./payloads.js";
 import { buildStreamPath, type CloseReason, rewindOffset } from "./protocol.js";
+import { ReadActivity } from "./read-activity.js";
 import { RetryState } from "./retry.js";
 import { isTailError, SharingRefusedError } from "./shared-reads.js";
 import { sleep, throwIfAborted } from "./signals.js";
@@ -66,6 +68,7 @@ interface ControlEvent {
   closeReason?: CloseReason;
 }
 
+type Format = "bytes" | "text" | "messages";
 type RequestKind = LiveReadMode | "catch-up";
 
 class Reader {
@@ -73,6 +76,7 @@ class Reader {
   /** The parts of the message at `#offset` that shared responses have carried. */
   #partialMessage: Uint8Array[] = [];
   #retryState: RetryState;
+  readonly #activity = new ReadActivity();
   /** Replaces the client's. A tail that has connected once outlasts any outage. */
   #retryTimeoutMs: number | undefined;
   #hasChunk = false;
@@ -91,7 +95,7 @@ class Reader {
   constructor(
     private readonly connection: Connection,
     private readonly options: ReadOptions,
-    private readonly format: "bytes" | "text" | "messages",
+    private readonly format: Format,
   ) {
     this.#offset = `${options.offset ?? "-1"}`;
     this.#retryTimeoutMs = options.retryTimeoutMs;
@@ -103,15 +107,17 @@ class Reader {
     const [{ connection }, { live = true, signal }] = [this, this.options];
     await completeBarriers(connection, signal);
     for (;;) {
-      const endpoint = this.#retryState.selectEndpoint();
-      let kind: RequestKind | undefined;
-      let hasProgress = false;
+      const kind = this.#selectKind(live);
+      const hasEvents = kind === "sse" || kind === "shared";
+      const endpoint = this.#selectEndpoint(kind);
+      let [isSent, hasProgress] = [false, false];
       try {
         await connection.loadToken(signal);
-        kind = this.#selectKind(live);
+        isSent = true;
         for await (const chunk of this.#sendRequest(kind, endpoint)) {
           if (!hasProgress) this.#recordSuccess(kind);
           hasProgress = true;
+          if (live && kind !== "shared") this.#activity.recordEvent(chunk.payloads.length > 0);
           const isNew = !this.#hasChunk || chunk.offset !== this.#offset || chunk.closeReason;
           [this.#offset, this.#isAtTail, this.#hasChunk] = [chunk.offset, chunk.isUpToDate, true];
           throwIfAborted(signal);
@@ -120,10 +126,12 @@ class Reader {
         }
         if (!hasProgress) throw new Error("the event stream ended before its first control event");
         this.#resetRetryState();
-        this.#retryState.expectsHold = kind === "sse" || kind === "shared";
+        this.#retryState.expectsHold = hasEvents;
+        if (hasEvents) this.#activity.isConnected = false;
       } catch (error) {
         this.#isAtTail = false;
-        if (kind === "sse" || kind === "shared")
+        ReadActivity.recordFailure([this.#activity], error);
+        if (hasEvents && isSent)
           this.#areEventsMissing =
             !hasProgress && error instanceof IdleTimeoutError && this.#remainingHeldCount-- <= 0;
         this.#isIsolated ||= isTailError(error);
@@ -131,6 +139,12 @@ class Reader {
         await this.#prepareRetry(error, endpoint);
       }
     }
+  }
+
+  #selectEndpoint(kind: RequestKind): Endpoint {
+    if (kind === "catch-up") return this.#retryState.selectEndpoint();
+    this.connection.transport.routes.refreshLiveRoutes();
+    return this.#retryState.selectLiveEndpoint();
   }
 
   /** A long-poll follows a catch-up read, whose prompt answer shows that the connection works. */
@@ -174,7 +188,7 @@ class Reader {
       if (this.#offset === "now") this.#offset = "-1";
       this.#resetRetryState();
     } else {
-      await this.#retryState.prepareRetry(error, endpoint);
+      await this.#retryState.prepareRetry(error, endpoint, this.#activity.takeReconnectionDelayMs());
     }
   }
 
@@ -186,6 +200,7 @@ class Reader {
         needsBase64: this.format === "bytes",
         partialMessage: this.#partialMessage,
         retryState: this.#retryState,
+        activity: this.#activity,
         signal,
       });
     this.#partialMessage = [];
@@ -208,6 +223,7 @@ class Reader {
       path: buildStreamPath(name),
       query: { ...query, offset: this.#offset },
       headers: READ_HEADERS,
+      ticket: this.connection.getResumeTicket(),
     };
     const expectsHold = query.live === "sse" && this.#retryState.expectsHold;
     return transport.fetchResponse(endpoint, request, token, attempt, expectsHold);
@@ -254,34 +270,42 @@ class Reader {
   }
 }
 
-export async function* readBytes(
+/** `decodeChunk` is called in the order of the chunks. */
+function openReader<T>(
   connection: Connection,
   options: ReadOptions,
-): AsyncGenerator<Chunk<Uint8Array>> {
-  for await (const { payloads, offset, closeReason } of new Reader(connection, options, "bytes").readChunks())
-    yield { data: decodeBytes(payloads), offset, closeReason };
+  format: Format,
+  decodeChunk: (chunk: RawChunk) => Chunk<T>,
+): AsyncGenerator<Chunk<T>> {
+  const readChunks = (signal: AbortSignal) =>
+    new Reader(connection, { ...options, signal }, format).readChunks();
+  const onStart = options.live === false ? undefined : () => connection.transport.routes.addLiveReader();
+  return createCancellableGenerator(
+    { readValues: readChunks, mapValue: decodeChunk, onStart },
+    options.signal,
+  );
 }
 
-export async function* readText(connection: Connection, options: ReadOptions): AsyncGenerator<Chunk<string>> {
+export function readBytes(connection: Connection, options: ReadOptions): AsyncGenerator<Chunk<Uint8Array>> {
+  return openReader(connection, options, "bytes", ({ payloads, offset, closeReason }) => ({
+    data: decodeBytes(payloads),
+    offset,
+    closeReason,
+  }));
+}
+
+export function readText(connection: Connection, options: ReadOptions): AsyncGenerator<Chunk<string>> {
   let [data, remainder]: [string, Uint8Array] = ["", new Uint8Array()];
-  for await (const { payloads, offset, closeReason } of new Reader(
-    connection,
-    options,
-    "text",
-  ).readChunks()) {
+  return openReader(connection, options, "text", ({ payloads, offset, closeReason }) => {
     [data, remainder] = decodeText([remainder, ...payloads], closeReason !== undefined);
-    yield { data, offset: rewindOffset(offset, remainder.length), closeReason };
-  }
+    return { data, offset: rewindOffset(offset, remainder.length), closeReason };
+  });
 }
 
-export async function* readMessages<T>(
-  connection: Connection,
-  options: ReadOptions,
-): AsyncGenerator<Chunk<T[]>> {
-  for await (const { payloads, offset, closeReason } of new Reader(
-    connection,
-    options,
-    "messages",
-  ).readChunks())
-    yield { data: decodeMessages<T>(payloads), offset, closeReason };
+export function readMessages<T>(connection: Connection, options: ReadOptions): AsyncGenerator<Chunk<T[]>> {
+  return openReader(connection, options, "messages", ({ payloads, offset, closeReason }) => ({
+    data: decodeMessages<T>(payloads),
+    offset,
+    closeReason,
+  }));
 }

@@ -78,6 +78,12 @@ export class RetryState {
     return this.#followsRoute ? routes.selectEndpoint(this.connection) : endpoints.current;
   }
 
+  selectLiveEndpoint(): Endpoint {
+    return this.connection.transport.routes.selectLiveEndpoint(
+      this.#followsRoute ? this.connection : undefined,
+    );
+  }
+
   exceedsTimeout(delayMs: number): boolean {
     return delayMs > this.getRemainingMs();
   }
@@ -102,7 +108,7 @@ export class RetryState {
   }
 
   /** Throws if `error` is permanent. Otherwise selects the next endpoint or token, and waits if necessary. */
-  async prepareRetry(error: unknown, endpoint: Endpoint): Promise<void> {
+  async prepareRetry(error: unknown, endpoint: Endpoint, minDelayMs = 0): Promise<void> {
     const { transport } = this.connection;
     try {
       throwIfAborted(this.signal);
@@ -128,7 +134,7 @@ export class RetryState {
       if (this.#failureCount === 0) this.#startTime = performance.now();
       this.#followsRoute = this.#failureCount === 0 && endpoint.isBusy(error);
       if (!this.#followsRoute) transport.endpoints.advanceFrom(endpoint);
-      const delayMs = this.#takeDelayMs(error);
+      const delayMs = Math.max(minDelayMs, this.#takeDelayMs(error));
       if (this.exceedsTimeout(delayMs)) throw new RetryTimeoutError(this.timeoutMs, error);
       transport.reportState(this, "reconnecting");
       transport.options.onRetry?.(error);

@@ -4,16 +4,22 @@ import { Endpoint, normalizeUrl } from "./endpoints.js";
 import { ResponseError } from "./errors.js";
 import { getStoredName } from "./protocol.js";
 import { isRetryable } from "./retry.js";
+import { CAN_SHARE_WORK, IS_BROWSER } from "./runtime.js";
 import type { HttpRequest, Transport } from "./transport.js";
 
 const POLL_INTERVAL_MS = 1000;
+const MIN_ROUTED_READER_COUNT = 8;
 /** Applies after a refusal, as by a server without routes or for a token without the operation `routes`. */
 const REFUSED_POLL_INTERVAL_MS = 30_000;
+/** The group index of every stream while the client has no route map. */
+const NO_GROUP = -1;
 
 interface NodeDescription {
   id: number;
   url: string;
   ready: boolean;
+  /** The node is not ready, but still leads its groups. */
+  draining?: boolean;
   route: string;
   /** The IDs of the nodes with which it shares a group. */
   peers?: number[];
@@ -26,10 +32,12 @@ interface RouteMap {
   nodes: NodeDescription[];
   /** The node ID for each group. */
   leaders: number[];
+  /** Each is a group and the ID of the node at which its new live reads open. */
+  tail_nodes?: [number, number][];
 }
 
 /** The answer to a poll that names the client's map. */
-interface RouteChanges {
+interface RouteChanges extends Pick<RouteMap, "tail_nodes"> {
   changed_nodes: NodeDescription[];
   /** Each is a group and its leader's node ID. */
   changed_leaders: [number, number][];
@@ -42,6 +50,7 @@ function applyChanges(base: RouteMap, changes: RouteChanges): RouteMap {
     ...base,
     nodes: [...nodes.values()],
     leaders: base.leaders.map((leader, group) => leaders.get(group) ?? leader),
+    tail_nodes: changes.tail_nodes,
   };
 }
 
@@ -57,22 +66,27 @@ async function loadHashFunction(): Promise<(name: string) => bigint> {
   return (name) => BigInt(`0x${hasher.init().update(name).digest()}`);
 }
 
-/** The endpoints of a node and of its peers, as far as they are ready. */
+/** The endpoints of a node and of its peers, as far as they are ready or draining. */
 interface Leader {
   id: number;
   endpoint: Endpoint | undefined;
   peers: Endpoint[];
 }
 
+const acceptsRequests = ({ failure }: Endpoint) => !failure;
+const acceptsLiveReads = ({ failure, isDraining }: Endpoint) => !failure && !isDraining;
+
 export class RouteTable {
   #hashName: ((name: string) => bigint) | undefined;
   /** Indexed by group. */
   #leaders: (Leader | undefined)[] = [];
   #leadersByRouteKey = new Map<string, Leader>();
-  /** For each ready node, its endpoints in order of preference. The key is its route key and URL. */
+  #tailEndpointsByGroup = new Map<number, Endpoint | undefined>();
+  /** For each ready or draining node, its endpoints in order of preference. The key is its route key and URL. */
   #nodeEndpoints = new Map<string, Endpoint[]>();
   #routeMap: { content: RouteMap; entityTag: string | null } | undefined;
   #nextPollTime = 0;
+  #liveReaderCount = 0;
   readonly #polledEndpoints = new Set<Endpoint>();
 
   constructor(private readonly transport: Transport) {}
@@ -82,15 +96,33 @@ export class RouteTable {
    * or else the current one.
    */
   selectEndpoint(stream: RoutedStream): Endpoint {
-    if (this.#hashName && this.#leaders.length > 0) {
-      stream.groupIndex ??= Number(this.#hashName(this.#getKey(stream.name)) % BigInt(this.#leaders.length));
-      const leader = this.#leaders[stream.groupIndex];
-      if (leader?.endpoint && !leader.endpoint.failure) return leader.endpoint;
-      const peers = leader?.peers.filter(({ failure }) => !failure) ?? [];
-      const peer = peers[stream.groupIndex % peers.length];
-      if (peer) return peer;
-    }
-    return this.transport.endpoints.current;
+    return this.#findReplica(this.#findGroup(stream), acceptsRequests) ?? this.transport.endpoints.current;
+  }
+
+  /** Like `selectEndpoint` for a new live read, which prefers the group's tail node and avoids draining nodes. */
+  selectLiveEndpoint(stream: RoutedStream | undefined): Endpoint {
+    const groupIndex = stream ? this.#findGroup(stream) : NO_GROUP;
+    const tailEndpoint = this.#tailEndpointsByGroup.get(groupIndex);
+    if (tailEndpoint && acceptsLiveReads(tailEndpoint)) return tailEndpoint;
+    const { current, all } = this.transport.endpoints;
+    return (
+      this.#findReplica(groupIndex, acceptsLiveReads) ??
+      (current.isDraining ? all.find(acceptsLiveReads) : undefined) ??
+      current
+    );
+  }
+
+  #findGroup(stream: RoutedStream): number {
+    if (!this.#hashName || this.#leaders.length === 0) return NO_GROUP;
+    stream.groupIndex ??= Number(this.#hashName(this.#getKey(stream.name)) % BigInt(this.#leaders.length));
+    return stream.groupIndex;
+  }
+
+  #findReplica(groupIndex: number, isUsable: (endpoint: Endpoint) => boolean): Endpoint | undefined {
+    const leader = groupIndex === NO_GROUP ? undefined : this.#leaders[groupIndex];
+    if (leader?.endpoint && isUsable(leader.endpoint)) return leader.endpoint;
+    const peers = leader?.peers.filter(isUsable) ?? [];
+    return peers[groupIndex % peers.length];
   }
 
   /** Uses the node in a response's `Stream-Route`, until a poll changes the leader of the stream's group. */
@@ -112,6 +144,27 @@ export class RouteTable {
     const [storedName, delimiter] = [getStoredName(name), this.#routeMap?.content.partition_delimiter];
     const index = delimiter ? storedName.indexOf(delimiter) : -1;
     return delimiter && index >= 0 ? storedName.slice(0, index + delimiter.length) : storedName;
+  }
+
+  /**
+   * Counts a live reader until the returned function is called. With many, a backend polls the route map although it
+   * appends nothing.
+   */
+  addLiveReader(): () => void {
+    this.#liveReaderCount++;
+    return () => void this.#liveReaderCount--;
+  }
+
+  /** Precedes a live read. The token of a single stream would be refused, which suspends the routes of appends too. */
+  refreshLiveRoutes(): void {
+    const { token } = this.transport.options;
+    if (
+      this.#liveReaderCount >= MIN_ROUTED_READER_COUNT &&
+      typeof token !== "function" &&
+      !IS_BROWSER &&
+      CAN_SHARE_WORK
+    )
+      this.refreshRoutes(token);
   }
 
   /**
@@ -138,6 +191,7 @@ export class RouteTable {
       });
       this.#applyRouteMap(routeMap);
     } catch (error) {
+      if (endpoint.isDraining && error instanceof ResponseError) endpoint.failure = undefined;
       if (!isRetryable(error) && endpoint === this.transport.endpoints.current) {
         this.#leaders = [];
         this.#nextPollTime = performance.now() + REFUSED_POLL_INTERVAL_MS;
@@ -170,19 +224,19 @@ export class RouteTable {
     return this.#routeMap.content;
   }
 
-  #applyRouteMap({ nodes, leaders }: RouteMap): void {
+  #applyRouteMap({ nodes, leaders, tail_nodes: tailNodes = [] }: RouteMap): void {
     const nodeEndpoints = new Map<string, Endpoint[]>();
     const endpointsById = new Map<number, Endpoint | undefined>();
-    for (const node of nodes.filter(({ ready }) => ready)) {
+    for (const endpoint of this.transport.endpoints.all) endpoint.isDraining = false;
+    for (const node of nodes.filter(({ ready, draining }) => ready || draining)) {
       const key = `${node.route} ${node.url}`;
       const endpoints = this.#nodeEndpoints.get(key) ?? this.#createEndpoints(node);
       nodeEndpoints.set(key, endpoints);
-      endpointsById.set(
-        node.id,
-        endpoints.find(({ failure }) => !failure),
-      );
+      for (const endpoint of endpoints) endpoint.isDraining = !node.ready;
+      endpointsById.set(node.id, endpoints.find(acceptsRequests));
     }
     this.#nodeEndpoints = nodeEndpoints;
+    this.#tailEndpointsByGroup = new Map(tailNodes.map(([group, id]) => [group, endpointsById.get(id)]));
     this.#leadersByRouteKey = new Map(
       nodes.map(({ id, route, peers = [] }) => [
         route,

@@ -3,10 +3,14 @@
  * it is replaced when a reader joins or leaves. A failure goes to each reader, which retries by joining again.
  */
 
+import type { Connection } from "./connection.js";
+import type { Endpoint } from "./endpoints.js";
 import { buildResponseError, type Problem, ResponseError, TailwaterError } from "./errors.js";
 import { EVENT_STREAM_QUERY, readEvents } from "./event-stream.js";
 import { decodeBase64, decodeBytes, type RawChunk } from "./payloads.js";
 import { type CloseReason, getStoredName } from "./protocol.js";
+import { ReadActivity } from "./read-activity.js";
+import type { ResumeTicket } from "./resume-tickets.js";
 import { isRetryable, type RetryState } from "./retry.js";
 import { SetMap } from "./set-map.js";
 import { createDeferred, raceWithSignal, sleep, throwIfAborted } from "./signals.js";
@@ -45,6 +49,7 @@ interface TailOptions {
   /** The received parts of the next message, from which a later call continues. */
   partialMessage: Uint8Array[];
   retryState: RetryState;
+  activity: ReadActivity;
   signal: AbortSignal | undefined;
 }
 
@@ -67,6 +72,7 @@ class Tail {
     readonly partialMessage: Uint8Array[],
     readonly retryState: RetryState,
     readonly needsBase64: boolean,
+    readonly activity: ReadActivity,
   ) {
     this.timeoutCount = retryState.timeoutCount;
   }
@@ -85,6 +91,7 @@ class Tail {
   addEvent(event: TailEvent, length: number): boolean {
     const { data = "", next_offset: offset = this.offset, close_reason: closeReason } = event;
     const payload = event.encoding ? decodeBase64(data as string) : data;
+    this.activity.recordEvent(payload.length > 0);
     if (event.partial) this.partialMessage.push(payload as Uint8Array);
     const parts = event.partial
       ? []
@@ -123,6 +130,7 @@ class SharedRequest {
   constructor(
     private readonly transport: Transport,
     private readonly token: string | undefined,
+    private readonly ticket: ResumeTicket | undefined,
   ) {}
 
   addTail(tail: Tail): void {
@@ -155,11 +163,17 @@ class SharedRequest {
   /** Without `permitSignal`, the request ends when its tails are up to date. */
   async #sendRequest(permitSignal: AbortSignal | undefined): Promise<void> {
     const [transport, tails] = [this.transport, [...this.tails]];
-    const endpoint = transport.endpoints.current;
+    const endpoint = this.#selectEndpoint(tails);
     const lines = tails.map((tail) => tail.buildLine());
     const needsBase64 = tails.some((tail) => tail.needsBase64);
     const query = { ...EVENT_STREAM_QUERY, ...(needsBase64 && { encoding: "base64" }) };
-    const request = { method: "POST", path: "/v1/read", query, body: decodeBytes(lines) };
+    const request = {
+      method: "POST",
+      path: "/v1/read",
+      query,
+      body: decodeBytes(lines),
+      ticket: this.ticket,
+    };
     for (const tail of tails) tail.isUpToDate = false;
     const timeoutCount = Math.max(...tails.map((tail) => tail.timeoutCount));
     const attempt = transport.startAttempt(timeoutCount, request.body.length, permitSignal);
@@ -186,16 +200,25 @@ class SharedRequest {
         if (!permitSignal && tails.every(isIdle)) return;
       }
       if (!hasEvent) throw new Error("the event stream ended before its first event");
+      for (const { activity } of tails) activity.isConnected = false;
     } catch (error) {
       if (isReplaced || permitSignal?.aborted) return;
       transport.recordError(endpoint, error, undefined);
       const isRefused = error instanceof ResponseError && error.status !== 401 && !isRetryable(error);
       if (isRetryable(error)) transport.endpoints.advanceFrom(endpoint);
+      const activities = tails.filter(({ outcome }) => !outcome).map(({ activity }) => activity);
+      ReadActivity.recordFailure(activities, error);
       const outcome = { error: isRefused ? new SharingRefusedError(error.code, error.message) : error };
       for (const tail of tails) this.removeTail(tail, outcome);
     } finally {
       attempt.release();
     }
+  }
+
+  /** Follows the route of the tails if they all have the same, as those of one partition key do. */
+  #selectEndpoint(tails: Tail[]): Endpoint {
+    const [endpoint, otherEndpoint] = new Set(tails.map(({ retryState }) => retryState.selectLiveEndpoint()));
+    return endpoint && !otherEndpoint ? endpoint : this.transport.routes.selectLiveEndpoint(undefined);
   }
 
   #dispatchEvent(tails: Tail[], data: string): void {
@@ -214,12 +237,12 @@ export class SharedReads {
 
   /** Yields the chunks after `offset`. It can end before the stream does, as a response of its own would. */
   async *followStream(
-    { name, token }: { name: string; token: string | undefined },
-    { offset, needsBase64, partialMessage, retryState, signal }: TailOptions,
+    connection: Connection,
+    { offset, needsBase64, partialMessage, retryState, activity, signal }: TailOptions,
   ): AsyncGenerator<RawChunk> {
     throwIfAborted(signal);
-    const tail = new Tail(name, offset, partialMessage, retryState, needsBase64);
-    const request = this.#joinRequest(tail, token);
+    const tail = new Tail(connection.name, offset, partialMessage, retryState, needsBase64, activity);
+    const request = this.#joinRequest(tail, connection);
     const leaveRequest = () => request.removeTail(tail, {});
     signal?.addEventListener("abort", leaveRequest);
     try {
@@ -236,10 +259,11 @@ export class SharedReads {
     }
   }
 
-  #joinRequest(tail: Tail, token: string | undefined): SharedRequest {
+  #joinRequest(tail: Tail, connection: Connection): SharedRequest {
+    const [{ token }, ticket] = [connection, connection.getResumeTicket()];
     const requests = [...this.#requestsByToken.getValues(token)];
     const runningRequest = requests.find(({ tails }) => tails.size < MAX_TAIL_COUNT);
-    const request = runningRequest ?? new SharedRequest(this.transport, token);
+    const request = runningRequest ?? new SharedRequest(this.transport, token, ticket);
     request.addTail(tail);
     if (!runningRequest) {
       this.#requestsByToken.addValue(token, request);

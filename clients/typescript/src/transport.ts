@@ -8,6 +8,7 @@ import { LiveModeSelector } from "./live-mode.js";
 import { canUseNodeHttp, sendWithNodeHttp } from "./node-http.js";
 import { type ClientOptions, type ConnectionState, DEFAULT_IDLE_TIMEOUT_MS } from "./options.js";
 import { buildSegmentCountHeader } from "./protocol.js";
+import { type ResumeTicket, ResumeTickets } from "./resume-tickets.js";
 import { RouteTable } from "./routes.js";
 import { IS_WORKERD, isFetchBuffered } from "./runtime.js";
 import { SetMap } from "./set-map.js";
@@ -19,6 +20,8 @@ export interface HttpRequest {
   query?: Record<string, string>;
   headers?: Record<string, string>;
   body?: Uint8Array<ArrayBuffer>;
+  /** For a read. It belongs to the token of the request. */
+  ticket?: ResumeTicket | undefined;
 }
 
 /** Above the longest pause of a leader change, and the 1 s for which a node holds an out-of-order append. */
@@ -43,6 +46,7 @@ export class Transport {
   readonly endpoints: EndpointList;
   readonly routes: RouteTable = new RouteTable(this);
   readonly sharedReads: SharedReads = new SharedReads(this);
+  readonly resumeTickets = new ResumeTickets();
   readonly liveModes: LiveModeSelector;
   /** The unanswered requests of producers for their incarnation, by stored name. */
   readonly pendingBindings = new SetMap<string, Promise<void>>();
@@ -126,7 +130,7 @@ export class Transport {
   /** Returns a 2xx response, and throws otherwise. With `expectsHold`, its head gets the longest idle timeout. */
   async fetchResponse(
     endpoint: Endpoint,
-    { method, path, query, headers, body }: HttpRequest,
+    { method, path, query, headers, body, ticket }: HttpRequest,
     token: string | undefined,
     attempt: Attempt,
     expectsHold = false,
@@ -138,6 +142,7 @@ export class Transport {
       headers: {
         ...headers,
         ...buildSegmentCountHeader(path),
+        ...ticket?.buildHeader(),
         ...(token && { Authorization: `Bearer ${normalizeHeaderValue("token", token)}` }),
       },
       body: body ?? null,
@@ -146,12 +151,15 @@ export class Transport {
     // Cloudflare's runtime refuses this option before the compatibility date 2024-11-11.
     if (!IS_WORKERD && (query?.live || query?.max_bytes || query?.incarnation)) options.cache = "no-store";
     const startTime = performance.now();
-    const response = await attempt.waitFor(
-      this.isBusy && !this.options.fetch && canUseNodeHttp()
-        ? sendWithNodeHttp(url, options, attempt, this.prefersWorker)
-        : sendWithFetch(this.options.fetch ?? fetch, url, options, attempt.signal),
-      Math.max(attempt.idleTimeoutMs, expectsHold ? this.maxIdleTimeoutMs : 0),
-    );
+    const headTimeoutMs = Math.max(attempt.idleTimeoutMs, expectsHold ? this.maxIdleTimeoutMs : 0);
+    let response: HttpResponse;
+    try {
+      response = await attempt.waitFor(this.#sendRequest(url, options, attempt), headTimeoutMs);
+    } catch (error) {
+      if (!attempt.isAborted()) ticket?.recordFailure();
+      throw error;
+    }
+    ticket?.recordResponse(response.headers);
     if (REDIRECT_STATUSES.includes(response.status))
       throw new TypeError(`unexpected redirect ${response.status}`);
     // The `fetch` of React Native follows redirects despite the mode `manual`, and can turn a write into a `GET`.
@@ -170,6 +178,12 @@ export class Transport {
     if (method === "HEAD") this.clusterId = response.headers.get("stream-cluster") ?? this.clusterId;
     endpoint.failure = undefined;
     return response;
+  }
+
+  #sendRequest(url: string, options: HttpOptions, attempt: Attempt): Promise<HttpResponse> {
+    return this.isBusy && !this.options.fetch && canUseNodeHttp()
+      ? sendWithNodeHttp(url, options, attempt, this.prefersWorker)
+      : sendWithFetch(this.options.fetch ?? fetch, url, options, attempt.signal);
   }
 
   /** Updates `connectionState` with the state of one request or reader. */
