@@ -14,6 +14,7 @@ import { startBarrier } from "./barriers.js";
 import { BatchResult } from "./batch.js";
 import type { Batcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
+import { fenceAfterRead } from "./continuations.js";
 import { type Content, countBytes, type Encoding, type EncodingState } from "./encoding.js";
 import { excludesAllAttempts, ResponseError, TailwaterError } from "./errors.js";
 import {
@@ -24,6 +25,7 @@ import {
   type ResultHeaders,
 } from "./protocol.js";
 import { createDeferred, type Deferred } from "./signals.js";
+import { addUnconfirmedSource, scheduleFailureReport, unconfirmedSources } from "./unconfirmed-values.js";
 
 /** Browsers open six HTTP/1.1 connections to a host, and readers need some. */
 const MAX_IN_FLIGHT_COUNT = 4;
@@ -52,9 +54,8 @@ interface Waiter {
 
 export class AppendSequence<T> extends AppendSource implements EncodingState {
   highSurrogate = "";
-  /** Invariant: `acknowledgedCount <= #sentCount <= #appendCount`. */
+  /** Invariant: `acknowledgedCount <= #sentCount <= appendCount`. */
   #sentCount = 0;
-  #appendCount = 0;
   #isClosing = false;
   /** The acknowledged offset is either these two parts, or `#offsetToken` while `#position` is -1. */
   #incarnation = 0;
@@ -71,6 +72,8 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
   /** The error of a refused value, until the handlers of its promise can run. */
   #unobservedRefusal: { error: unknown } | undefined;
   #handleCallerAbort: (() => void) | undefined;
+  /** Set by a failure that may lose values. Call it when the application receives that error. */
+  cancelFailureReport: (() => void) | undefined;
   /** If set, the first append waits for its result. */
   checkEpoch: (() => Promise<void>) | undefined;
 
@@ -103,6 +106,7 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
   /** A caller that continues before it can know of a refusal does not intend the gap that this would leave. */
   #throwIfFailed(): void {
     if (this.#unobservedRefusal) this.abort(this.#unobservedRefusal.error);
+    this.cancelFailureReport?.();
     this.throwIfAborted();
   }
 
@@ -118,12 +122,12 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
   }
 
   hasValues(): boolean {
-    return this.#appendCount > 0;
+    return this.appendCount > 0;
   }
 
   /** Whether at most one append is unsent. */
   hasCapacity(): boolean {
-    return this.#appendCount - this.#sentCount <= 1;
+    return this.appendCount - this.#sentCount <= 1;
   }
 
   async waitForCapacity(): Promise<void> {
@@ -131,7 +135,7 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
   }
 
   waitForAcknowledgements(): Promise<string | undefined> {
-    return this.#waitForAppends(this.#appendCount);
+    return this.#waitForAppends(this.appendCount);
   }
 
   /** Closes the stream. All appends must be acknowledged. */
@@ -176,6 +180,8 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
   override abort(reason: unknown): void {
     if (this.#needsBarrier && this.incarnation) startBarrier(this.connection, this.incarnation);
     this.#setNeedsBarrier(false);
+    if (unconfirmedSources.delete(this) && !this.#firstWaiter && !this.callerSignal?.aborted)
+      this.cancelFailureReport = scheduleFailureReport(this.name, reason);
     super.abort(reason);
     for (let waiter = this.#firstWaiter; waiter; waiter = waiter.next)
       waiter.acknowledgement.reject(this.signal.reason);
@@ -214,7 +220,8 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
       this.#offsetToken = parseOffset(result);
     }
     const waiter = this.#firstWaiter;
-    if (++this.acknowledgedCount !== waiter?.appendCount) return;
+    if (++this.acknowledgedCount === this.appendCount) unconfirmedSources.delete(this);
+    if (this.acknowledgedCount !== waiter?.appendCount) return;
     this.#firstWaiter = waiter.next;
     waiter.acknowledgement.resolve(this.getAcknowledgedOffset());
   }
@@ -230,7 +237,7 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
       last.values.push(content);
       last.byteCount += byteCount - this.encoding.overlapBytes;
     } else {
-      this.#appendCount++;
+      if (this.appendCount++ === this.acknowledgedCount) addUnconfirmedSource(this);
       if (!last && this.#canSend(byteCount)) {
         this.#sendAppend(content, byteCount);
         return;
@@ -243,6 +250,7 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
   }
 
   #waitForAppends(appendCount: number): Promise<string | undefined> {
+    this.cancelFailureReport?.();
     if (appendCount === this.acknowledgedCount) return Promise.resolve(this.getAcknowledgedOffset());
     if (this.isAborted()) return Promise.reject(this.signal.reason);
     let previous: Waiter | undefined;
@@ -278,15 +286,20 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
     const sequence = this.#sentCount++;
     const append = new Append(this, sequence, content, byteCount, undefined, this);
     append.mayOvertake = sequence > this.acknowledgedCount;
-    if (sequence === 0 && this.checkEpoch) this.#sendAfter(this.checkEpoch(), append);
+    const sendFence = sequence === 0 ? fenceAfterRead(append) : undefined;
+    if (sequence === 0 && (this.checkEpoch || sendFence)) void this.#sendFirstAppend(append, sendFence);
     else this.#submitAppend(append);
   }
 
-  #sendAfter(precondition: Promise<void>, append: Append): void {
-    precondition.then(
-      () => this.#submitAppend(append),
-      (error) => this.abort(error),
-    );
+  /** The claim of the epoch is first, because it stops a predecessor that a barrier would only delay. */
+  async #sendFirstAppend(append: Append, sendFence: (() => Promise<void>) | undefined): Promise<void> {
+    try {
+      await this.checkEpoch?.();
+      await sendFence?.();
+      this.#submitAppend(append);
+    } catch (error) {
+      this.abort(error);
+    }
   }
 
   /** Whether the next append can be sent now, if it has `byteCount` bytes. */

@@ -36,6 +36,8 @@ export class AppendSource extends Abortable implements RoutedStream {
   pendingCount = 0;
   /** The approximate time at which the last acknowledged append was sent. */
   activityTime = 0;
+  /** The number of its appends, sent or not. */
+  appendCount = 0;
   /** The number of its appends that are acknowledged in order. */
   acknowledgedCount = 0;
   /**

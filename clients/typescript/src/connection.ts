@@ -2,7 +2,7 @@ import { Attempt } from "./attempt.js";
 import type { RequestClass } from "./endpoints.js";
 import type { HttpResponse } from "./http.js";
 import type { Incarnation } from "./incarnation.js";
-import type { ResultHeaders } from "./protocol.js";
+import { getStoredName, type ResultHeaders } from "./protocol.js";
 import type { ResumeTicket } from "./resume-tickets.js";
 import { RetryState } from "./retry.js";
 import type { RoutedStream } from "./routes.js";
@@ -30,6 +30,8 @@ export class Connection implements RoutedStream {
   needsToken: boolean;
   #tokenRequest: Promise<void> | undefined;
   #resumeTicket: ResumeTicket | undefined;
+  /** The tail that this handle has read last, until a producer takes it. */
+  #readEndOffset: string | undefined;
 
   constructor(
     readonly name: string,
@@ -50,8 +52,27 @@ export class Connection implements RoutedStream {
   getResumeTicket(): ResumeTicket | undefined {
     const { token, transport } = this;
     if (this.#resumeTicket?.token !== token)
-      this.#resumeTicket = token ? transport.resumeTickets.getTicket(token) : undefined;
+      this.#resumeTicket = token ? transport.getResumeTicket(token) : undefined;
     return this.#resumeTicket;
+  }
+
+  /** Records a read that may have shown an open stream. It has an `endOffset` if it has reached the tail. */
+  recordFiniteRead(endOffset?: string): void {
+    this.transport.recentReads.setValue(getStoredName(this.name), true);
+    this.#readEndOffset = endOffset ?? this.#readEndOffset;
+  }
+
+  /** Returns the read that has preceded this call and no earlier one, if there is one. */
+  takeFiniteRead(): { endOffset: string | undefined } | undefined {
+    const endOffset = this.#readEndOffset;
+    this.#readEndOffset = undefined;
+    const isRecent = this.transport.recentReads.delete(getStoredName(this.name));
+    return isRecent || endOffset ? { endOffset } : undefined;
+  }
+
+  /** Undoes `takeFiniteRead`, but keeps the end of a later read. */
+  restoreFiniteRead(endOffset: string | undefined): void {
+    this.recordFiniteRead(this.#readEndOffset ?? endOffset);
   }
 
   async loadToken(signal: AbortSignal | undefined): Promise<void> {

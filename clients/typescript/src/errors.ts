@@ -48,6 +48,14 @@ export class RetryTimeoutError extends TailwaterError {
   }
 }
 
+/**
+ * Whether `error` is a failure of `fetch` or of a token provider. Next.js and React throw values with a `digest` or a
+ * `$$typeof` from those to end a prerendering or to redirect, and must get them back.
+ */
+export function isNetworkError(error: unknown): boolean {
+  return !(error instanceof TailwaterError || "digest" in Object(error) || "$$typeof" in Object(error));
+}
+
 export function hasErrorCode(error: unknown, code: string): boolean {
   return error instanceof ResponseError && error.code === code;
 }

@@ -27,14 +27,25 @@ interface NodeWorker extends NodeEmitter {
 }
 
 export interface NodeModules {
-  http: { request(url: URL, options: { method: string; headers: NodeHeaders }): NodeRequest };
+  http: {
+    Agent: new (options: object) => object;
+    request(url: URL, options: { method: string; headers: NodeHeaders; agent: object }): NodeRequest;
+  };
   https: NodeModules["http"];
   http2: { connect(origin: string, options: object): NodeSession };
+  net: {
+    isIP(address: string): number;
+    BlockList: new () => {
+      addSubnet(address: string, prefixLength: number, family: string): void;
+      check(address: string, family: string): boolean;
+    };
+  };
   worker_threads: { Worker: new (source: string, options: object) => NodeWorker };
 }
 
 interface NodeProcess {
   env: Record<string, string>;
+  on?(event: "exit", listener: () => void): void;
   versions?: { undici?: string; deno?: string; bun?: string };
   /** Unlike an import, this is invisible to bundlers. */
   getBuiltinModule?<N extends keyof NodeModules>(name: N): NodeModules[N];

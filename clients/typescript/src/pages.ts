@@ -91,6 +91,7 @@ async function readPage<T>(
   return connection.runRequest(request, async (response, attempt) => {
     const { payloads, ...end } = await readRawChunk(response, attempt);
     const firstOffset = parseFirstOffset(response.headers);
+    if (!end.closeReason) connection.recordFiniteRead(end.isUpToDate ? end.offset : undefined);
     const hasEarlierData = payloads.length > 0 && firstOffset !== parseStartOffset(response.headers);
     const data = decodePayloads(payloads, response.headers.get("content-type") ?? "");
     return { ...end, data, firstOffset, hasEarlierData };

@@ -1,7 +1,19 @@
 import type { AppendSequence } from "./append-sequence.js";
+import type { CloseReason } from "./protocol.js";
+
+/** The return value of a generator that chooses the close reason of `pipeFrom`. */
+export class SourceEnd {
+  constructor(readonly closeReason: CloseReason) {}
+}
 
 async function* iterateAsynchronously<T>(source: Iterable<T>): AsyncGenerator<T> {
   for await (const value of source) yield value;
+}
+
+export function getAsyncIterator<T>(source: AsyncIterable<T> | Iterable<T>): AsyncIterator<T> {
+  return (
+    (source as AsyncIterable<T>)[Symbol.asyncIterator]?.() ?? iterateAsynchronously(source as Iterable<T>)
+  );
 }
 
 /**
@@ -11,12 +23,8 @@ async function* iterateAsynchronously<T>(source: Iterable<T>): AsyncGenerator<T>
 export function submitValues<T>(
   source: AsyncIterable<T> | Iterable<T>,
   sequence: AppendSequence<T>,
-): Promise<void> {
-  return new Promise((resolve, reject) => {
-    const iterator =
-      (source as AsyncIterable<T>)[Symbol.asyncIterator]?.() ?? iterateAsynchronously(source as Iterable<T>);
-    pumpValues(iterator, sequence, resolve, reject);
-  });
+): Promise<CloseReason | undefined> {
+  return new Promise((resolve, reject) => pumpValues(getAsyncIterator(source), sequence, resolve, reject));
 }
 
 function requestValue<T>(
@@ -34,7 +42,7 @@ function requestValue<T>(
 function pumpValues<T>(
   iterator: AsyncIterator<T>,
   sequence: AppendSequence<T>,
-  onEnd: () => void,
+  onEnd: (closeReason: CloseReason | undefined) => void,
   onError: (error: unknown) => void,
 ): void {
   const endSource = async (error: unknown) => {
@@ -48,7 +56,7 @@ function pumpValues<T>(
   const resumeSource = () => requestValue(iterator, addValue, onError);
   const addValue = (result: IteratorResult<T>): unknown => {
     try {
-      if (result.done) return onEnd();
+      if (result.done) return onEnd(result.value instanceof SourceEnd ? result.value.closeReason : undefined);
       sequence.addValue(result.value, true);
     } catch (error) {
       return endSource(error);

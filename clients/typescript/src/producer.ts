@@ -107,17 +107,21 @@ export class Producer<T> {
    * producer fails.
    */
   keepAlive<R>(operation: Promise<R>): Promise<R> {
-    return this.#sequence.raceWithAbort(operation).finally(this.#idleMonitor.startRenewals());
+    const endRenewals = this.#idleMonitor.startRenewals();
+    return this.#sequence.raceWithAbort(operation).finally(() => {
+      endRenewals();
+      this.#sequence.cancelFailureReport?.();
+    });
   }
 
   /**
-   * Appends all values of `source` and closes the stream: as `failed` if `source` throws, and otherwise as
-   * `completed`. It renews the writer timeout while it waits for `source`. If the producer fails, for example
-   * after a reader has closed the stream, it rejects at once, and ends `source` at its next value.
+   * Appends all values of `source` and closes the stream: as `failed` if `source` throws, with the outcome of an
+   * AI SDK response, and otherwise as `completed`. It renews the writer timeout while it waits for `source`. If the
+   * producer fails, as after a reader has closed the stream, it rejects at once, and ends `source` at its next value.
    */
   async pipeFrom(source: AsyncIterable<T> | Iterable<T>): Promise<Closure> {
+    const submission = submitValues(source, this.#sequence);
     try {
-      const submission = submitValues(source, this.#sequence);
       await this.keepAlive(submission.then(() => this.#sequence.waitForAcknowledgements()));
     } catch (error) {
       this.#sequence.throwIfAborted();
@@ -125,7 +129,7 @@ export class Producer<T> {
       await this.close("failed").catch(() => {});
       throw error;
     }
-    return this.close();
+    return this.close(await submission);
   }
 
   /** Claims the epoch. In one that another producer uses, a node would acknowledge new bytes as duplicates. */

@@ -120,6 +120,8 @@ class Reader {
           if (live && kind !== "shared") this.#activity.recordEvent(chunk.payloads.length > 0);
           const isNew = !this.#hasChunk || chunk.offset !== this.#offset || chunk.closeReason;
           [this.#offset, this.#isAtTail, this.#hasChunk] = [chunk.offset, chunk.isUpToDate, true];
+          if (!live && !chunk.closeReason)
+            connection.recordFiniteRead(chunk.isUpToDate ? chunk.offset : undefined);
           throwIfAborted(signal);
           if (isNew) yield chunk;
           if (chunk.closeReason || (!live && chunk.isUpToDate)) return;

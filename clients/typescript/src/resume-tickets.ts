@@ -4,8 +4,6 @@ import type { ResultHeaders } from "./protocol.js";
 import { IS_BROWSER } from "./runtime.js";
 
 const HEADER_NAME = "Stream-Resume-Ticket";
-/** A stream's handle keeps its own ticket, so this only limits which tickets a new handle can find. */
-const MAX_RECENT_TOKEN_COUNT = 256;
 /**
  * A node of release 0.4 refuses the header in a CORS preflight, which a page cannot tell from a network error. Of
  * consecutive requests without a response, a browser therefore sends every third without the ticket.
@@ -31,19 +29,5 @@ export class ResumeTicket {
   recordResponse(headers: ResultHeaders): void {
     this.#value = headers.get(HEADER_NAME) ?? (this.buildHeader() && this.#value);
     this.#failureCount = 0;
-  }
-}
-
-export class ResumeTickets {
-  /** In the order of their last use. */
-  readonly #ticketsByToken = new Map<string, ResumeTicket>();
-
-  getTicket(token: string): ResumeTicket {
-    const ticket = this.#ticketsByToken.get(token) ?? new ResumeTicket(token);
-    this.#ticketsByToken.delete(token);
-    this.#ticketsByToken.set(token, ticket);
-    const [oldestToken = ""] = this.#ticketsByToken.keys();
-    if (this.#ticketsByToken.size > MAX_RECENT_TOKEN_COUNT) this.#ticketsByToken.delete(oldestToken);
-    return ticket;
   }
 }

@@ -3,7 +3,7 @@
 import { IdleTimeoutError } from "./attempt.js";
 import type { Connection } from "./connection.js";
 import type { Endpoint } from "./endpoints.js";
-import { hasErrorCode, ResponseError, RetryTimeoutError, TailwaterError } from "./errors.js";
+import { hasErrorCode, isNetworkError, ResponseError, RetryTimeoutError } from "./errors.js";
 import { DEFAULT_RETRY_TIMEOUT_MS } from "./options.js";
 import { sleep, throwIfAborted } from "./signals.js";
 
@@ -14,7 +14,7 @@ const MIN_TOKEN_LIFETIME_MS = 1000;
 
 /** Proxies report transient failures with 500 and with statuses of their own, such as 520 to 524. */
 export function isRetryable(error: unknown): boolean {
-  if (!(error instanceof ResponseError)) return !(error instanceof TailwaterError);
+  if (!(error instanceof ResponseError)) return isNetworkError(error);
   const { status, code } = error;
   if (status < 500) return status === 408 || status === 429;
   return status !== 501 && status !== 505 && code !== "storage_corrupt";

@@ -68,6 +68,11 @@ export class Stream {
     this.#path = buildStreamPath(name);
   }
 
+  #recordRead<M extends StreamMetadata>(metadata: M | undefined): M | undefined {
+    if (metadata && !metadata.closeReason) this.connection.recordFiniteRead();
+    return metadata;
+  }
+
   /** Creates the stream, or confirms that it has this configuration. Returns its tail offset. */
   async create(options: CreateOptions = {}): Promise<string> {
     const headers = {
@@ -81,12 +86,12 @@ export class Stream {
 
   /** Sends a `HEAD` request, which does not renew the TTL. Returns `undefined` if the stream does not exist. */
   getMetadata(options: MetadataOptions = {}): Promise<StreamMetadata | undefined> {
-    return fetchMetadata(this.connection, options);
+    return fetchMetadata(this.connection, options).then((metadata) => this.#recordRead(metadata));
   }
 
   /** Like `getMetadata`, with `attributes` and `updatedAt`. The token must allow reading. */
   getEntry({ signal }: { signal?: AbortSignal } = {}): Promise<StreamEntry | undefined> {
-    return fetchEntry(this.connection, signal);
+    return fetchEntry(this.connection, signal).then((metadata) => this.#recordRead(metadata));
   }
 
   /**
@@ -125,7 +130,7 @@ export class Stream {
     };
     if (offset !== "now") return sendToIncarnation(connection, request, parseStartOffset);
     // A retry with "now" would also discard the bytes that were appended since the first attempt.
-    const metadata = await this.getMetadata();
+    const metadata = await fetchMetadata(connection, {});
     request.query.offset = metadata?.nextOffset ?? "0";
     if (!metadata) return sendToIncarnation(connection, request, parseStartOffset);
     const headers = { "Stream-Incarnation": getIncarnationId(metadata.nextOffset) };
@@ -241,7 +246,12 @@ export class Stream {
 
   /** Returns a producer for an `application/json` stream. Each value, an array too, is one message. */
   createMessageProducer<T = unknown>(options: ProducerOptions = {}): Producer<T> {
-    return new Producer<T>(this.connection, this.batcher, JSON_ENCODING, "application/json", options);
+    return this.createProducerOfClass(Producer<T>, options);
+  }
+
+  /** @internal */
+  createProducerOfClass<T>(ProducerClass: typeof Producer<T>, options: ProducerOptions = {}): Producer<T> {
+    return new ProducerClass(this.connection, this.batcher, JSON_ENCODING, "application/json", options);
   }
 
   /** Not for `application/json` streams, whose chunks would each be a JSON array. */

@@ -2,15 +2,16 @@
 
 import { Attempt } from "./attempt.js";
 import { type Endpoint, EndpointList, type Semaphore } from "./endpoints.js";
-import { buildResponseError, ResponseError, TailwaterError } from "./errors.js";
+import { buildResponseError, isNetworkError, ResponseError } from "./errors.js";
 import { type HttpOptions, type HttpResponse, normalizeHeaderValue, sendWithFetch } from "./http.js";
 import { LiveModeSelector } from "./live-mode.js";
-import { canUseNodeHttp, sendWithNodeHttp } from "./node-http.js";
+import { canUseNodeHttp, mustBypassProxy, sendWithNodeHttp } from "./node-http.js";
 import { type ClientOptions, type ConnectionState, DEFAULT_IDLE_TIMEOUT_MS } from "./options.js";
 import { buildSegmentCountHeader } from "./protocol.js";
-import { type ResumeTicket, ResumeTickets } from "./resume-tickets.js";
+import { RecentMap } from "./recent-map.js";
+import { ResumeTicket } from "./resume-tickets.js";
 import { RouteTable } from "./routes.js";
-import { IS_WORKERD, isFetchBuffered } from "./runtime.js";
+import { IS_BROWSER, IS_WORKERD, isFetchBuffered } from "./runtime.js";
 import { SetMap } from "./set-map.js";
 import { SharedReads } from "./shared-reads.js";
 
@@ -32,21 +33,34 @@ const MAX_UPLOAD_FACTOR = 8;
 /** The growth of a buffered download's timeout. The aborted attempts then take less than the successful one may. */
 const DOWNLOAD_FACTOR = 4;
 const BUSY_REQUEST_COUNT = 8;
+const MAX_RECENT_READ_COUNT = 4096;
+/** A stream's handle keeps its own ticket, so this only limits which tickets a new handle can find. */
+const MAX_RECENT_TOKEN_COUNT = 256;
 /** A browser reports every redirect as 0. */
 const REDIRECT_STATUSES = [0, 301, 302, 303, 307, 308];
 /** Error codes that concern the responding node, and not the stream's group or the cluster. */
 const ENDPOINT_ERROR_CODES = ["not_ready", "not_initialized", "shutting_down"];
 
 function isEndpointFailure(error: unknown): boolean {
-  if (!(error instanceof ResponseError)) return !(error instanceof TailwaterError);
+  if (!(error instanceof ResponseError)) return isNetworkError(error);
   return error.code === "http_error" ? error.status >= 500 : ENDPOINT_ERROR_CODES.includes(error.code);
+}
+
+/** Frameworks such as Next.js 14 cache any request without the option `no-store`, whatever its response says. */
+function needsCacheOption(query: HttpRequest["query"]): boolean {
+  // Cloudflare's runtime refuses the option before the compatibility date 2024-11-11.
+  if (IS_WORKERD) return "cache" in Request.prototype;
+  // A browser obeys `Cache-Control`, and with the option Chromium repeats each preflight. But Firefox would queue a
+  // read behind an unfinished one with the same URL, to share its cache entry.
+  return !IS_BROWSER || Boolean(query?.live || query?.max_bytes || query?.incarnation);
 }
 
 export class Transport {
   readonly endpoints: EndpointList;
   readonly routes: RouteTable = new RouteTable(this);
   readonly sharedReads: SharedReads = new SharedReads(this);
-  readonly resumeTickets = new ResumeTickets();
+  /** The stored names of the streams whose next producer sends a barrier first. */
+  readonly recentReads = new RecentMap<string, true>(MAX_RECENT_READ_COUNT);
   readonly liveModes: LiveModeSelector;
   /** The unanswered requests of producers for their incarnation, by stored name. */
   readonly pendingBindings = new SetMap<string, Promise<void>>();
@@ -59,6 +73,7 @@ export class Transport {
   /** Set by the first burst of hundreds of appends. Until then, a thread would not be worth its memory. */
   prefersWorker = false;
   #requestCount = 0;
+  readonly #ticketsByToken = new RecentMap<string, ResumeTicket>(MAX_RECENT_TOKEN_COUNT);
   readonly #retriedOperations = new Set<object>();
   #lastResponseTimeMs = 0;
 
@@ -66,6 +81,10 @@ export class Transport {
     this.endpoints = new EndpointList(options.endpoints);
     this.liveModes = new LiveModeSelector(options);
     this.maxIdleTimeoutMs = options.idleTimeoutMs ?? DEFAULT_IDLE_TIMEOUT_MS;
+  }
+
+  getResumeTicket(token: string): ResumeTicket {
+    return this.#ticketsByToken.setValue(token, this.#ticketsByToken.get(token) ?? new ResumeTicket(token));
   }
 
   /**
@@ -147,9 +166,7 @@ export class Transport {
       },
       body: body ?? null,
     };
-    // Firefox would queue a read behind an unfinished one with the same URL, to share its cache entry.
-    // Cloudflare's runtime refuses this option before the compatibility date 2024-11-11.
-    if (!IS_WORKERD && (query?.live || query?.max_bytes || query?.incarnation)) options.cache = "no-store";
+    if (needsCacheOption(query)) options.cache = "no-store";
     const startTime = performance.now();
     const headTimeoutMs = Math.max(attempt.idleTimeoutMs, expectsHold ? this.maxIdleTimeoutMs : 0);
     let response: HttpResponse;
@@ -181,7 +198,7 @@ export class Transport {
   }
 
   #sendRequest(url: string, options: HttpOptions, attempt: Attempt): Promise<HttpResponse> {
-    return this.isBusy && !this.options.fetch && canUseNodeHttp()
+    return !this.options.fetch && ((this.isBusy && canUseNodeHttp()) || mustBypassProxy(url))
       ? sendWithNodeHttp(url, options, attempt, this.prefersWorker)
       : sendWithFetch(this.options.fetch ?? fetch, url, options, attempt.signal);
   }

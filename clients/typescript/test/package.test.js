@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdir, mkdtemp, readdir, readFile, rm, writeFile } from "node:fs/promises";
+import { mkdir, mkdtemp, readdir, readFile, rm, symlink, writeFile } from "node:fs/promises";
+import { createRequire } from "node:module";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -41,14 +42,50 @@ test("the package installs beside ai 6 and 7, with its README and license", TEST
 test("the manifest for a git URL agrees with the package's", async () => {
   const readManifest = async (path) =>
     JSON.parse(await readFile(join(PACKAGE_DIRECTORY, path, "package.json")));
-  const [{ description, files, scripts, exports, devDependencies, ...fields }, manifest] = await Promise.all(
+  const [{ description, files, scripts, devDependencies, ...fields }, manifest] = await Promise.all(
     ["../..", "."].map(readManifest),
   );
-  for (const [name, value] of Object.entries(fields)) assert.deepEqual(value, manifest[name], name);
+  for (const name of ["exports", "main", "module", "types", "typesVersions", ...Object.keys(fields)])
+    assert.equal(
+      JSON.stringify(fields[name]).replaceAll("clients/typescript/", ""),
+      JSON.stringify(manifest[name]),
+      name,
+    );
   for (const [name, version] of Object.entries(devDependencies))
     assert.equal(version, manifest.devDependencies[name]);
-  assert.equal(
-    JSON.stringify(exports).replaceAll("clients/typescript/", ""),
-    JSON.stringify(manifest.exports),
-  );
+});
+
+const CONSUMER_SOURCE = `
+  import { Client, type Producer } from "@tailwater/client";
+  import { claimResponse } from "@tailwater/client/ai-sdk";
+  const client = new Client({ endpoints: ["http://node.invalid"] });
+  export const claim = async (): Promise<Producer<never> | undefined> =>
+    (await claimResponse(client, "chat/", { messages: [] })).producer;
+  // @ts-expect-error
+  const getStream = () => client.getStream(1);
+  console.log(client.connectionState, typeof claimResponse);`;
+
+test("the package compiles and loads with each module system", TEST_OPTIONS, async (context) => {
+  const directory = await mkdtemp(join(tmpdir(), "tailwater-consumer-"));
+  context.after(() => rm(directory, { recursive: true }));
+  await mkdir(join(directory, "node_modules/@tailwater"), { recursive: true });
+  await symlink(PACKAGE_DIRECTORY, join(directory, "node_modules/@tailwater/client"));
+  await symlink(join(PACKAGE_DIRECTORY, "node_modules/@types"), join(directory, "node_modules/@types"));
+  const runNode = (...options) =>
+    execFileSync(process.execPath, options, { cwd: directory, encoding: "utf8" });
+  const compiler = createRequire(new URL("consumer-tools/", import.meta.url)).resolve("typescript/bin/tsc");
+  const compileFiles = async (paths, ...options) => {
+    for (const path of paths) await writeFile(join(directory, path), CONSUMER_SOURCE);
+    runNode(compiler, "--strict", "--skipLibCheck", "--target", "es2022", ...options, ...paths);
+  };
+  await compileFiles(["node10.ts"], "--module", "commonjs");
+  await compileFiles(["node16.cts", "node16.mts"], "--module", "node16");
+  await compileFiles(["bundler.mts"], "--module", "preserve");
+  // Jest, and Node.js before 20.19, cannot require an ES module.
+  const canRequireModules = process.features.require_module;
+  const commands = [["node10.js"], ["node16.cjs"], ["node16.mjs"], ["bundler.mjs"]];
+  if (canRequireModules) commands.push(["--no-experimental-require-module", "node10.js"]);
+  for (const command of commands) assert.equal(runNode(...command), "connecting function\n", `${command}`);
+  const compareCopies = `import("@tailwater/client").then(({ Client }) => console.log(Client === require("@tailwater/client").Client))`;
+  if (canRequireModules) assert.equal(runNode("--eval", compareCopies), "true\n");
 });

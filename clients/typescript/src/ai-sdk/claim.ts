@@ -5,7 +5,10 @@ import type { Client } from "../client.js";
 import { hasErrorCode, isAbsentStream } from "../errors.js";
 import type { Producer } from "../producer.js";
 import type { CreateOptions, Stream } from "../stream.js";
+import { CHUNK_FRAGMENT_TYPE } from "./fragments.js";
 import { buildHeader, type ChatRequest } from "./header.js";
+import { getChunkOutcome } from "./outcome.js";
+import { ResponseProducer } from "./response-producer.js";
 
 /** Without a writer timeout, the claim of a route that has crashed would block its step forever. */
 const DEFAULT_WRITER_TIMEOUT_SECONDS = 60;
@@ -20,7 +23,10 @@ const CONTENTLESS_CHUNK_TYPES = ["start", "start-step", "finish-step", "finish",
 
 export interface ClaimedResponse {
   stream: Stream;
-  /** Absent if an equal request has started the response. */
+  /**
+   * Absent if an equal request has started the response. It stores chunks of any size, and by default closes the stream
+   * with the reason that they show.
+   */
   producer?: Producer<UIMessageChunk>;
 }
 
@@ -39,10 +45,11 @@ async function computeDigest(value: unknown): Promise<string> {
 }
 
 function isFailureChunk(chunk: UIMessageChunk): boolean {
-  return chunk.type === "finish" ? chunk.finishReason === "error" : ["error", "abort"].includes(chunk.type);
+  return (getChunkOutcome(chunk) ?? "completed") !== "completed";
 }
 
 function isContentChunk(chunk: UIMessageChunk): boolean {
+  if (chunk.type === CHUNK_FRAGMENT_TYPE) return true;
   return !CONTENTLESS_CHUNK_TYPES.includes(chunk.type) && !("transient" in chunk && chunk.transient);
 }
 
@@ -84,7 +91,7 @@ async function findLastAttempt(getAttempt: (index: number) => Stream): Promise<n
 /**
  * Creates the stream of the response to `request`, with a name that starts with `prefix`. Requests that continue an equal
  * assistant message get the same stream, and only the first gets a `producer`, unless its response has failed or was
- * cancelled. Any other request gets a new stream. The token must allow reading and writing.
+ * cancelled. Any other request gets a new stream. The token must allow `read`, `write` and `close`.
  * `writerTimeoutSeconds` defaults to 60.
  */
 export async function claimResponse(
@@ -118,7 +125,7 @@ export async function claimResponse(
           });
       }
       if (!header.data || (await stream.tryAppendOnce(CLAIM_CHUNK)))
-        return { stream, producer: stream.createMessageProducer() };
+        return { stream, producer: stream.createProducerOfClass(ResponseProducer) };
     } catch (error) {
       // The stream is closed, or another request has created it with other options.
       if (!hasErrorCode(error, "configuration_mismatch")) throw error;

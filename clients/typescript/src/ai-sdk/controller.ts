@@ -19,6 +19,7 @@ import type { Stream } from "../stream.js";
 import { buildHeader, buildRequestKey, type ChatRequest, cloneJson, rewindMessages } from "./header.js";
 import { getTimeMs, type RequestHistory } from "./request-history.js";
 import { type ChatResponse, type Page, type ReadObserver, readStoredPage } from "./response.js";
+import { StoppedAnswer } from "./stopped-answer.js";
 
 export type Chat = AbstractChat<UIMessage>;
 export type ChatCallbacks = Pick<ChatInit<UIMessage>, "onToolCall" | "sendAutomaticallyWhen">;
@@ -76,6 +77,7 @@ export class ChatController {
   /** By call ID, the position of the chunk that the SDK is about to pass to `onToolCall`. */
   readonly #announcedCalls = new Map<string, [ChatResponse, chunkIndex: number]>();
   #toolCallback: unknown;
+  #stoppedAnswer: StoppedAnswer | undefined;
   /** The number of chunks that the chat has read in all responses. */
   #chunkCount = 0;
   /** Whether the chat has read a response, other than one that precedes an unanswered request. */
@@ -198,6 +200,11 @@ export class ChatController {
       await chat.sendMessage(undefined, sendOptions);
   }
 
+  #checkStoppedAnswer(): void {
+    this.#stoppedAnswer?.finishCheck();
+    this.#stoppedAnswer = undefined;
+  }
+
   /** The request that preceded a reload may not have started its response yet. */
   #scheduleLookup(options: ChatRequestOptions): void {
     const [delayMs, operationCount] = [this.history.getPollDelayMs(), this.#operationCount];
@@ -228,6 +235,7 @@ export class ChatController {
     const earlier = lastControllersByHistory.get(history);
     this.#creationTimeMs = undefined;
     if (creationTimeMs === undefined || !earlier) return;
+    earlier.#checkStoppedAnswer();
     const [response, { lastMessage }] = [earlier.#response, chat];
     let snapshot = chat.messages;
     // The snapshot may have results that the earlier chat lacks, such as an approval in a third chat.
@@ -274,6 +282,7 @@ export class ChatController {
   }
 
   #startOperation(lookup: AbortController | undefined): void {
+    this.#checkStoppedAnswer();
     this.#lookup?.abort();
     this.#lookup = lookup;
     this.#operationCount++;
@@ -378,24 +387,32 @@ export class ChatController {
       },
     };
     this.#joinResponse(response, true);
+    let textLength = 0;
     // In the next task, the SDK has applied the outputs that preceded the `stop`.
     signal?.addEventListener("abort", () => {
+      if (signal === this.#requestSignal)
+        this.#stoppedAnswer ??= new StoppedAnswer(chat, this.history, response, textLength);
       // The SDK may not have processed the end of the stream, and then sends no automatic request.
       this.#hasUnreadChunks ||= chat.status === "streaming";
       this.#shareResults();
       setTimeout(() => this.#shareResults());
     });
+    // While a chat is streaming, the SDK reports no tool's output to any callback.
+    const saveOutputs = () => this.#shareResults();
+    globalThis.addEventListener?.("pagehide", saveOutputs);
     let hasFailed = false;
     try {
       for await (const chunk of response.readChunks(signal, observer, storedPage)) {
         this.#chunkCount++;
         this.#hasReadAnswer ||= !this.history.getUnansweredRequest();
         hasFailed ||= chunk.type === "error";
+        if (chunk.type === "text-delta") textLength += chunk.delta.length;
         yield chunk;
         if (!signal?.aborted && /^tool-(input-available|approval)/.test(chunk.type))
           await response.toolResults.restoreResults(this.#findMessage(response), chat);
       }
     } finally {
+      globalThis.removeEventListener?.("pagehide", saveOutputs);
       if (!signal?.aborted && (hasFailed || response.isClosed)) {
         this.#hasUnreadChunks &&= this.#response !== response;
         this.history.markResponseEnded(response);
@@ -433,6 +450,7 @@ export class ChatController {
     const message = response && this.#findMessage(response);
     // A replay would restore a saved approval also after its request is lost, and send it without the user.
     if (!message || !response.toolResults.saveResults(this.history.setApprovalState(message, false))) return;
+    this.history.saveToolOutputs(response);
     for (const reader of this.#listReaders())
       if (reader !== this && reader.#response === response && !reader.#isStopped()) reader.#restoreResults();
   }

@@ -1,13 +1,14 @@
 /** The first chunk of a response's stream, which describes the request that the response answers. */
 
 import type { UIMessage, UIMessageChunk } from "ai";
+import { SourceEnd } from "../pipe.js";
+import { buildFragments, encodeChunk, MAX_FRAGMENT_LENGTH } from "./fragments.js";
 import { computeVersion, isSameVersion, type MessageVersion } from "./message-version.js";
+import { ResponseOutcome } from "./outcome.js";
 
 const HEADER_TYPE = "data-tailwater-continuation";
-/** The `data` of these chunks are consecutive pieces of the continued message's JSON text, and then `null`. */
+/** The fragments of the continued message. */
 const FRAGMENT_TYPE = "data-tailwater-fragment";
-/** In UTF-16 code units. Each takes at most three bytes of an append, whose limit is 8 MiB. */
-const MAX_FRAGMENT_LENGTH = 2_000_000;
 
 export interface ChatRequest {
   messages: readonly UIMessage[];
@@ -30,8 +31,6 @@ export function cloneJson<T>(value: T): T {
   return JSON.parse(JSON.stringify(value));
 }
 
-const isString = (value: unknown) => typeof value === "string";
-
 export function buildHeader({ messages, messageId, trigger }: ChatRequest): Header {
   const userMessages = messages.filter(({ role }) => role === "user");
   const message = messages.find(({ id }) => id === messageId) ?? messages.at(-1);
@@ -52,7 +51,7 @@ export function buildRequestKey({ id, userMessage, data }: Header): string {
  * For the route that writes a response. Before `chunks`, this stores the IDs of the request's last messages,
  * hashes of its last user message, and the assistant message that the response continues, as after a tool
  * approval or a client tool's output. Any device can then resume the response, and shows it only as the
- * answer to that request.
+ * answer to that request. With any producer, `pipeFrom` closes the stream with the reason that `chunks` show.
  */
 export async function* includeContinuedMessage(
   request: ChatRequest,
@@ -62,13 +61,13 @@ export async function* includeContinuedMessage(
   const json = JSON.stringify(header.data);
   const isFragmented = json.length > MAX_FRAGMENT_LENGTH;
   yield { ...header, ...(isFragmented && { data: null, isFragmented }) };
-  if (isFragmented) {
-    for (let index = 0; index < json.length; index += MAX_FRAGMENT_LENGTH)
-      yield { type: FRAGMENT_TYPE, data: json.slice(index, index + MAX_FRAGMENT_LENGTH), transient: true };
-    yield { type: FRAGMENT_TYPE, data: null, transient: true };
+  if (isFragmented) yield* buildFragments(FRAGMENT_TYPE, json);
+  const outcome = new ResponseOutcome();
+  for await (const chunk of chunks) {
+    outcome.recordChunk(chunk);
+    for (const message of encodeChunk(chunk)) yield message;
   }
-  // As with `DefaultChatTransport`, a `NaN` in a tool's output becomes `null`. A producer would refuse it.
-  for await (const chunk of chunks) yield Object.values(chunk).every(isString) ? chunk : cloneJson(chunk);
+  return new SourceEnd(outcome.closeReason);
 }
 
 export function isHeaderChunk({ type }: UIMessageChunk): boolean {

@@ -38,6 +38,8 @@ interface SentRequest extends Partial<UnansweredRequest> {
   isEdit?: boolean;
   /** When a chat has read the whole response, or 0 if the request has failed. */
   endTimeMs?: number;
+  /** Whether the application has deleted or edited the answer in `previousStream` after a `stop`. */
+  isDismissed?: boolean;
 }
 
 /** Returns `undefined` if the tab's storage is absent, disabled or full. A resumption then works as on another device. */
@@ -105,9 +107,11 @@ export class RequestHistory {
   /** The last open response that the route has named, but that no chat has accepted. */
   unacceptedResponse: ChatResponse | undefined;
   readonly #storageKey: string;
+  readonly #outputsKey: string;
 
   constructor(chatId: string) {
     this.#storageKey = `tailwater-request/${chatId}`;
+    this.#outputsKey = `tailwater-outputs/${chatId}`;
     this.#lastRequest = accessTabStorage((storage) => JSON.parse(storage.getItem(this.#storageKey) ?? ""));
     // Only the record of an unanswered request has `sendTimeMs`.
     const request = this.#lastRequest?.sendTimeMs ? (this.#lastRequest as UnansweredRequest) : undefined;
@@ -179,6 +183,27 @@ export class RequestHistory {
         endTimeMs: getTimeMs(),
         previousStream: describeStream(response),
       });
+  }
+
+  /** No later resumption in this tab shows `response`. */
+  dismissResponse(response: ChatResponse): void {
+    this.markResponseEnded(response);
+    if (this.#lastRequest?.streamName === response.stream.name)
+      this.#setLastRequest({ ...this.#lastRequest, isDismissed: true });
+  }
+
+  /** After a reload, a replay of `response` restores these outputs instead of running their tools again. */
+  saveToolOutputs(response: ChatResponse): void {
+    const outputs = response.toolResults.listClientOutputs();
+    if (outputs.length === 0) return;
+    accessTabStorage((storage) =>
+      storage.setItem(this.#outputsKey, JSON.stringify([describeStream(response), outputs])),
+    );
+  }
+
+  #loadToolOutputs(response: ChatResponse): void {
+    const saved = accessTabStorage((storage) => JSON.parse(storage.getItem(this.#outputsKey) ?? ""));
+    if (saved && `${saved[0]}` === `${describeStream(response)}`) response.toolResults.addOutputs(saved[1]);
   }
 
   /** Records the last user message of a chat, and returns its index among those of all chats. */
@@ -308,6 +333,9 @@ export class RequestHistory {
     const incarnations = [undefined, parseIncarnation(storedPage.offset)];
     const [superseded, last] = [this.#supersededStreams, this.lastResponse];
     if (superseded.has(stream.name) && incarnations.includes(superseded.get(stream.name))) return undefined;
+    const { isDismissed, previousStream } = this.#lastRequest ?? {};
+    if (isDismissed && previousStream?.[0] === stream.name && incarnations.includes(previousStream[1]))
+      return undefined;
     let response = last?.stream.name === stream.name && incarnations.includes(last.incarnation) && last;
     if (!response) {
       const unanswered = this.getUnansweredRequest();
@@ -319,6 +347,7 @@ export class RequestHistory {
       response = new ChatResponse(stream, header ?? inferHeader(storedPage.data, messages));
     }
     response.recordPage(storedPage);
+    if (response !== last) this.#loadToolOutputs(response);
     const { header, messageIds } = response;
     const stepCount =
       countItems(header.data?.parts, "step-start") + countItems(storedPage.data, "start-step");

@@ -4,14 +4,19 @@ import type { UIMessageChunk } from "ai";
 import type { Chunk } from "../reader.js";
 import { throwIfAborted } from "../signals.js";
 import type { Stream } from "../stream.js";
+import { decodeChunks } from "./fragments.js";
 import { canDetermineHeader, type Header, isHeaderChunk } from "./header.js";
+import { getChunkOutcome } from "./outcome.js";
 import { ToolResults } from "./tool-results.js";
 
 /** A response outlasts any outage, also one that begins between two of its requests. */
 const RETRY_OPTIONS = { retryTimeoutMs: Number.POSITIVE_INFINITY };
 
 /** Consecutive chunks of a response. */
-export type Page = Chunk<UIMessageChunk[]>;
+export interface Page extends Chunk<UIMessageChunk[]> {
+  /** The fragments between `data` and `offset`, of a chunk that a later page completes. */
+  pieces: string[];
+}
 type ToolCallChunk = Extract<UIMessageChunk, { type: "tool-input-available" }>;
 
 export function parseIncarnation(offset: string): number {
@@ -20,7 +25,7 @@ export function parseIncarnation(offset: string): number {
 
 /** Returns all chunks that `stream` has now, or as soon as they determine its header. */
 export async function readStoredPage(stream: Stream, signal: AbortSignal): Promise<Page> {
-  const stored: Page = { data: [], offset: "-1", closeReason: undefined };
+  const stored: Page = { data: [], offset: "-1", closeReason: undefined, pieces: [] };
   for (const live of [false, true]) {
     const isSufficient = () => stored.closeReason || canDetermineHeader(stored.data);
     if (isSufficient()) break;
@@ -31,7 +36,7 @@ export async function readStoredPage(stream: Stream, signal: AbortSignal): Promi
       ...RETRY_OPTIONS,
     });
     for await (const { data, ...position } of pages) {
-      for (const chunk of data) stored.data.push(chunk);
+      for (const chunk of decodeChunks(data, stored.pieces)) stored.data.push(chunk);
       Object.assign(stored, position);
       if (live && isSufficient()) break;
     }
@@ -121,7 +126,7 @@ export class ChatResponse {
     storedPage?: Page,
   ): AsyncGenerator<UIMessageChunk> {
     let messageId: string | undefined;
-    let [chunkIndex, hasStartedCall] = [-1, false];
+    let [chunkIndex, hasStartedCall, hasFailedFinish] = [-1, false, false];
     for await (const page of this.#readPages(signal, storedPage)) {
       const firstMessageId = this.recordPage(page, chunkIndex + 1);
       for (const chunk of page.data) {
@@ -149,10 +154,13 @@ export class ChatResponse {
           }
           observer?.announceCall(chunk.toolCallId, chunkIndex);
         }
+        if (chunk.type === "finish") hasFailedFinish = getChunkOutcome(chunk) === "failed";
         yield chunk;
       }
       throwIfAborted(signal);
-      if (page.closeReason === "failed") yield { type: "error", errorText: "The response failed." };
+      // As with `DefaultChatTransport`, the application learns of a content filter from `finishReason`.
+      if (page.closeReason === "failed" && !hasFailedFinish)
+        yield { type: "error", errorText: "The response failed." };
     }
     // Only an error of this name gives `onFinish` its `isAbort`.
     if (this.isCancelled)
@@ -165,8 +173,11 @@ export class ChatResponse {
 
   async *#readPages(signal: AbortSignal | undefined, storedPage: Page | undefined): AsyncGenerator<Page> {
     if (storedPage) yield storedPage;
-    if (!storedPage?.closeReason)
-      yield* this.stream.readMessages({ offset: storedPage?.offset, signal, ...RETRY_OPTIONS });
+    if (storedPage?.closeReason) return;
+    const pieces = [...(storedPage?.pieces ?? [])];
+    const options = { offset: storedPage?.offset, signal, ...RETRY_OPTIONS };
+    for await (const page of this.stream.readMessages<UIMessageChunk>(options))
+      yield { ...page, data: decodeChunks(page.data, pieces), pieces };
   }
 
   async #detectCancellation(signal: AbortSignal | undefined): Promise<void> {

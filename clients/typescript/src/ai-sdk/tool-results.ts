@@ -15,16 +15,23 @@ function listToolParts(message: UIMessage | undefined): [key: string, part: Tool
   });
 }
 
+type ToolOutput = Parameters<AbstractChat<UIMessage>["addToolOutput"]>[0];
+export type SavedOutputs = [key: string, output: ToolOutput][];
+
 /** The results in the message of one response. */
 export class ToolResults {
-  readonly #outputs = new Map<string, Parameters<AbstractChat<UIMessage>["addToolOutput"]>[0]>();
+  readonly #outputs = new Map<string, ToolOutput>();
   readonly #approvals = new Map<string, { id: string; approved: boolean; reason?: string }>();
 
   /** The IDs whose last call has its output in the stream. `addToolOutput` would overwrite earlier calls too. */
   readonly #streamedCallIds = new Set<string>();
+  readonly #callIds = new Set<string>();
 
   recordChunk(chunk: UIMessageChunk): void {
-    if (chunk.type === "tool-input-available") this.#streamedCallIds.delete(chunk.toolCallId);
+    if (chunk.type === "tool-input-available") {
+      this.#callIds.add(chunk.toolCallId);
+      this.#streamedCallIds.delete(chunk.toolCallId);
+    }
     if (chunk.type === "tool-output-available" || chunk.type === "tool-output-error")
       this.#streamedCallIds.add(chunk.toolCallId);
   }
@@ -40,6 +47,17 @@ export class ToolResults {
         this.#outputs.set(key, { ...call, state: part.state, errorText: part.errorText });
     }
     return this.#outputs.size + this.#approvals.size > resultCount;
+  }
+
+  /** Returns the outputs that a client has added to the calls of this response. */
+  listClientOutputs(): SavedOutputs {
+    return [...this.#outputs].filter(
+      ([, { toolCallId }]) => this.#callIds.has(toolCallId) && !this.#streamedCallIds.has(toolCallId),
+    );
+  }
+
+  addOutputs(outputs: SavedOutputs): void {
+    for (const [key, output] of outputs) this.#outputs.set(key, output);
   }
 
   /** Whether an output is saved for the last call with `toolCallId` in `message`. */

@@ -7,12 +7,14 @@ import { extendChat } from "@tailwater/client/ai-sdk";
 import { AbstractChat } from "ai";
 import { startCluster, TEST_OPTIONS } from "../support.js";
 import { testCancellation } from "./cancellation.js";
+import { testEndings } from "./endings.js";
 import { buildText, createFixtures, waitForText } from "./fixtures.js";
 import { testLaterResponses } from "./later-responses.js";
 import { testMatching } from "./matching.js";
 import { testRaces } from "./races.js";
 import { testReads } from "./reads.js";
 import { testRemounts } from "./remounts.js";
+import { testSafeDefaults } from "./safe-defaults.js";
 import { testSharedState } from "./shared-state.js";
 import { testSnapshots } from "./snapshots.js";
 import { testTools } from "./tools.js";
@@ -31,11 +33,16 @@ test("AI SDK scenarios", TEST_OPTIONS, async (context) => {
       testRaces,
       testLaterResponses,
       testCancellation,
+      testSafeDefaults,
     ])
       await context.test(`${testSuite.name}, isExtended = ${isExtended}`, (subtest) =>
         testSuite(subtest, { ...fixtures, isExtended }),
       );
   }
+
+  await context.test("testEndings", (subtest) =>
+    testEndings(subtest, createFixtures(endpoints, AbstractChat)),
+  );
 
   await context.test(
     "a transport that cannot find its chat sends and cancels, but refuses to resume",

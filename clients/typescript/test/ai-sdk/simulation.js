@@ -81,6 +81,10 @@ class MemoryStream {
     return this;
   }
 
+  createProducerOfClass() {
+    return this;
+  }
+
   async pipeFrom(messages) {
     for await (const message of messages) {
       this.#messages.push(JSON.stringify(message));

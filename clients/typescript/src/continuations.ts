@@ -1,0 +1,103 @@
+/**
+ * A producer that follows a read may continue the work of a process that has ended, whose last append can still arrive.
+ * It therefore sends a barrier first, and checks whether the read has missed its first value. See docs/producers.md.
+ */
+
+import type { Append, AppendSource } from "./append.js";
+import { buildBarrierRequest } from "./barriers.js";
+import type { Connection } from "./connection.js";
+import { encodeContents } from "./encoding.js";
+import { hasErrorCode, TailwaterError } from "./errors.js";
+import { fetchNameState, getIncarnationId, parseBarrierIndex } from "./incarnation.js";
+import { readRawChunk } from "./pages.js";
+import { decodeBytes } from "./payloads.js";
+import {
+  buildStreamPath,
+  getStoredName,
+  isJsonType,
+  parseOffset,
+  parsePosition,
+  type ResultHeaders,
+} from "./protocol.js";
+import { sleep } from "./signals.js";
+import { unconfirmedSources } from "./unconfirmed-values.js";
+
+const PRODUCER_POLL_INTERVAL_MS = 10;
+const COMMA = ",".charCodeAt(0);
+
+/** Returns the check that must precede `append`, the first of its producer, or `undefined` if no read has preceded it. */
+export function fenceAfterRead(append: Append): (() => Promise<void>) | undefined {
+  const { source } = append;
+  const read = source.connection.takeFiniteRead();
+  if (!read) return undefined;
+  const isBusy = watchOtherProducers(source);
+  return async () => {
+    try {
+      while (isBusy()) await sleep(PRODUCER_POLL_INTERVAL_MS, source.signal);
+      await excludeUnreadAppends(append, read.endOffset);
+    } catch (error) {
+      // The next producer may continue from the same read.
+      source.connection.restoreFiniteRead(read.endOffset);
+      throw error;
+    }
+  };
+}
+
+/**
+ * Returns whether a running producer of this process is still sending values that it has now, as after the caller's
+ * own timeout. A barrier would only make it send them again.
+ */
+function watchOtherProducers(source: AppendSource): () => boolean {
+  const [name, { endpoints }] = [getStoredName(source.name), source.connection.transport];
+  const others = [...unconfirmedSources]
+    .filter((other) => other !== source && getStoredName(other.name) === name)
+    .filter((other) => other.connection.transport.endpoints.sharesUrl(endpoints))
+    .map((other) => [other, other.appendCount] as const);
+  return () => others.some(([other, count]) => !other.isAborted() && other.acknowledgedCount < count);
+}
+
+async function excludeUnreadAppends(append: Append, endOffset: string | undefined): Promise<void> {
+  const { source } = append;
+  await source.completeBinding();
+  // The barrier index of the binding may be below that of the ended process.
+  const { incarnation } = await fetchNameState(source.connection, source.name, source.signal, "producer");
+  // The append reports the deletion.
+  if (!incarnation || incarnation.id !== source.incarnation?.id) return;
+  const adoptBarrier = (headers: ResultHeaders) => {
+    const offset = parseOffset(headers);
+    source.adoptBarrierIndex(parseBarrierIndex(headers) ?? 0);
+    return offset;
+  };
+  const tailOffset = await source.connection.sendRequest(
+    { ...buildBarrierRequest(source.name, incarnation), signal: source.signal, requestClass: "producer" },
+    adoptBarrier,
+  );
+  if (!endOffset || getIncarnationId(endOffset) !== incarnation.id) return;
+  if (parsePosition(endOffset) >= parsePosition(tailOffset)) return;
+  const storedBytes = await readBody(source.connection, endOffset, append);
+  const isJson = isJsonType(source.headers["Content-Type"] ?? "");
+  if (storedBytes.length > 0 && sharesStart(storedBytes, encodeContents([append.content]), isJson))
+    throw new TailwaterError(
+      "stale_read",
+      `the producer's first value was stored after the read that ended at ${endOffset}; read again, and continue from there`,
+    );
+}
+
+/** Returns about as many bytes after `offset` as `append` has, or none if they are trimmed. */
+async function readBody(connection: Connection, offset: string, { source, byteCount }: Append) {
+  const query = { offset, max_bytes: `${byteCount}` };
+  const request = { method: "GET", path: buildStreamPath(source.name), query, signal: source.signal };
+  try {
+    return decodeBytes((await connection.runRequest(request, readRawChunk)).payloads);
+  } catch (error) {
+    if (!hasErrorCode(error, "offset_trimmed")) throw error;
+    return new Uint8Array();
+  }
+}
+
+/** Whether one body is a prefix of the other. JSON bodies are arrays, whose whole messages must be equal. */
+function sharesStart(first: Uint8Array, second: Uint8Array, isJson: boolean): boolean {
+  const [shorter, longer] = first.length < second.length ? [first, second] : [second, first];
+  const isArrayEnd = (index: number) => isJson && index === shorter.length - 1 && longer[index] === COMMA;
+  return shorter.every((byte, index) => byte === longer[index] || isArrayEnd(index));
+}

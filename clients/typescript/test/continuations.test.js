@@ -1,0 +1,114 @@
+// A restarted worker reads a stream and continues it, without asking for a barrier.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client } from "@tailwater/client";
+import { collectText, createGate, createRecordingClient, startCluster, TEST_OPTIONS } from "./support.js";
+
+const READS = {
+  readText: (stream) => collectText(stream.readText({ live: false })),
+  readTextPage: (stream) => stream.readTextPage(),
+  getMetadata: (stream) => stream.getMetadata(),
+  getEntry: (stream) => stream.getEntry(),
+};
+
+test("continuing after a read", TEST_OPTIONS, async (context) => {
+  const { endpoints } = await startCluster(context);
+  const client = new Client({ endpoints });
+
+  /** Returns a stream, and a function that delivers the delayed append of a dead producer. */
+  async function createStream(contentType = "text/plain") {
+    const name = crypto.randomUUID();
+    const url = `${endpoints[0]}/v1/stream/${name}`;
+    const creation = await fetch(url, { method: "PUT", headers: { "Content-Type": contentType } });
+    const headers = {
+      "Content-Type": contentType,
+      "Stream-Incarnation": creation.headers.get("Stream-Incarnation"),
+      "Stream-Barrier-Index": "0",
+    };
+    const deliverAppend = async (body) => (await fetch(url, { method: "POST", headers, body })).ok;
+    return { stream: client.getStream(name), deliverAppend };
+  }
+
+  for (const [methodName, readStream] of Object.entries(READS)) {
+    await context.test(`a producer after ${methodName} excludes the delayed append`, async () => {
+      const { stream, deliverAppend } = await createStream();
+      await readStream(stream);
+      await client.getStream(stream.name).createProducer().append("one");
+      assert.equal(await deliverAppend("one"), false);
+      assert.equal(await READS.readText(stream), "one");
+    });
+  }
+
+  for (const [storedText, value, isDuplicate] of [
+    ["one", "one", true],
+    ["one two", "one", true],
+    ["one", "one two", true],
+    ["other", "one", false],
+  ]) {
+    await context.test(`"${value}" follows "${storedText}", which the read has missed`, async () => {
+      const { stream, deliverAppend } = await createStream();
+      await READS.readText(stream);
+      assert.ok(await deliverAppend(storedText));
+      const result = await stream
+        .createProducer()
+        .append(value)
+        .catch((error) => error);
+      const expected = isDuplicate ? ["stale_read", storedText] : [undefined, storedText + value];
+      assert.deepEqual([result.code, await READS.readText(stream)], expected);
+      await stream.createProducer().append(value);
+    });
+  }
+
+  await context.test("each producer after an outdated read fails", async () => {
+    const { stream, deliverAppend } = await createStream();
+    await READS.readText(stream);
+    assert.ok(await deliverAppend("one"));
+    for (const _ of [1, 2])
+      await assert.rejects(stream.createProducer().append("one"), { code: "stale_read" });
+  });
+
+  await context.test("a producer that its caller has stopped waiting for is not duplicated", async () => {
+    const gate = createGate();
+    const delayAppend = async (url, request) => {
+      if (request.body) await gate;
+      return fetch(url, request);
+    };
+    const { name } = (await createStream()).stream;
+    const stream = new Client({ endpoints, fetch: delayAppend }).getStream(name);
+    const slowAppend = stream.createProducer().append("one");
+    const successor = client.getStream(name);
+    assert.equal(await READS.readText(successor), "");
+    const repetition = successor.createProducer().append("one");
+    setTimeout(gate.resolve, 200);
+    await Promise.all([slowAppend, assert.rejects(repetition, { code: "stale_read" })]);
+    assert.equal(await READS.readText(successor), "one");
+  });
+
+  await context.test("only a whole message is a duplicate", async () => {
+    for (const [body, value, expectedCode] of [
+      ["[12,3]", 12, "stale_read"],
+      ['{"a":1}', { a: 1 }, "stale_read"],
+      ["12", 1, undefined],
+      ["1", 12, undefined],
+    ]) {
+      const { stream, deliverAppend } = await createStream("application/json");
+      await stream.readMessagePage();
+      assert.ok(await deliverAppend(body));
+      const result = await stream
+        .createMessageProducer()
+        .append(value)
+        .catch((error) => error);
+      assert.equal(result.code, expectedCode, body);
+    }
+  });
+
+  await context.test("a producer without a read sends no barrier", async () => {
+    const recording = createRecordingClient({ endpoints });
+    const stream = recording.client.getStream(crypto.randomUUID());
+    await stream.create();
+    recording.urls.length = 0;
+    await stream.createProducer().append("one");
+    assert.equal(recording.urls.length, 1);
+  });
+});
