@@ -133,6 +133,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [TypeScript batching](typescript-batching.md) | Thousands of conversations in one Node.js process |
 | [Python client](python-client.md) | The HTTP library, and batching under chat load |
 | [Safe defaults](safe-defaults.md) | The barrier that a restarted producer sends by itself, and verdicts on eleven other caveats |
+| [Safe defaults in TypeScript](safe-defaults-typescript.md) | Client tools after a reload, and stopped answers |
 | [Review of the clients](client-review.md) | A collapse after overload, lost tool outputs, and the official proxy's tests |
 | [Append barrier](append-barrier.md) | Ending abandoned appends, the alternatives and the costs |
 | [Request IDs](request-ids.md) | Recognizing a repeated patch, and two producers that claim one epoch |

@@ -139,13 +139,14 @@ a chat has the same messages and has sent the same messages as with `DefaultChat
 | The route names a response to the message that follows the chat's last answer, sent by another device | Appends that response. The question appears only if a chat with the same transport has it, so load the messages first |
 | The route names any other response, such as one from before an edit | Leaves the chat unchanged |
 | The route answers 204 | Completes the last response if `stop`, a remount or a reload of this tab has interrupted it, and the chat still has its question or its message |
+| The application has deleted or edited the answer since `stop` | Leaves the chat unchanged |
 | The route fails | Calls `onError`, and sets the status `error`, unless the chat is reading a response |
 
 An automatic request never carries a truncated message. If an output arrives after `stop` or an unmount has interrupted the response, the
 request waits for the next resumption. That resumption also sends an automatic request that `stop` or an unmount has prevented.
 `sendMessage()` sends the message as far as it is shown.
 
-`onToolCall` runs once for each call and page load. Chats with the same transport and ID, such as those before and after a remount,
+`onToolCall` runs once for each call, and again after a reload only if the call [had no output](safe-defaults-typescript.md). Chats with the same transport and ID, such as those before and after a remount,
 share their calls: one runs the tool, all get its output, and the next request is sent once. A chat that is stopped or created later gets
 the outputs and approvals at its next resumption. If the new chat's messages are an earlier state of the old chat's, its first resumption
 brings them up to date. Messages with other text, metadata or IDs stay as you have passed them.

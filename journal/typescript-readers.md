@@ -79,4 +79,8 @@ With `live: false`, a reader sends plain `GET` requests, whose answers are compr
   leaves it until its consumer has caught up.
 - The tabs of an origin keep four shared responses open. The tab that has the focus takes the place of another when it connects or polls. Further requests poll each second.
   That needs Web Locks, which browsers offer to HTTPS pages and to `localhost`.
+- The readers of a shared response get one random delay after its failure, and none if one of them is active. With a delay each, 50 idle readers would
+  replace the response up to 50 times.
+- A node of release 0.4 refuses `Stream-Resume-Ticket` in a preflight, which a page sees as a network error. After a rollback, a page would send its ticket
+  forever, so a browser omits it from every third unanswered request, and forgets it if that response has none.
 - If a proxy withholds events, the client notices that within about 8 s, and uses `long-poll` for the next five minutes.

@@ -25,7 +25,12 @@ import {
   type ResultHeaders,
 } from "./protocol.js";
 import { createDeferred, type Deferred } from "./signals.js";
-import { addUnconfirmedSource, scheduleFailureReport, unconfirmedSources } from "./unconfirmed-values.js";
+import {
+  addUnconfirmedSource,
+  addUnreportedFailure,
+  unconfirmedSources,
+  unreportedFailures,
+} from "./unconfirmed-values.js";
 
 /** Browsers open six HTTP/1.1 connections to a host, and readers need some. */
 const MAX_IN_FLIGHT_COUNT = 4;
@@ -72,8 +77,6 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
   /** The error of a refused value, until the handlers of its promise can run. */
   #unobservedRefusal: { error: unknown } | undefined;
   #handleCallerAbort: (() => void) | undefined;
-  /** Set by a failure that may lose values. Call it when the application receives that error. */
-  cancelFailureReport: (() => void) | undefined;
   /** If set, the first append waits for its result. */
   checkEpoch: (() => Promise<void>) | undefined;
 
@@ -106,8 +109,13 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
   /** A caller that continues before it can know of a refusal does not intend the gap that this would leave. */
   #throwIfFailed(): void {
     if (this.#unobservedRefusal) this.abort(this.#unobservedRefusal.error);
-    this.cancelFailureReport?.();
+    this.markFailureReported();
     this.throwIfAborted();
+  }
+
+  /** Call it when the application receives this producer's error, if there is one. */
+  markFailureReported(): void {
+    if (this.isAborted()) unreportedFailures.delete(this);
   }
 
   /** Adds U+FFFD for a retained high surrogate, and refuses further values. */
@@ -181,7 +189,7 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
     if (this.#needsBarrier && this.incarnation) startBarrier(this.connection, this.incarnation);
     this.#setNeedsBarrier(false);
     if (unconfirmedSources.delete(this) && !this.#firstWaiter && !this.callerSignal?.aborted)
-      this.cancelFailureReport = scheduleFailureReport(this.name, reason);
+      addUnreportedFailure(this, reason);
     super.abort(reason);
     for (let waiter = this.#firstWaiter; waiter; waiter = waiter.next)
       waiter.acknowledgement.reject(this.signal.reason);
@@ -250,7 +258,7 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
   }
 
   #waitForAppends(appendCount: number): Promise<string | undefined> {
-    this.cancelFailureReport?.();
+    this.markFailureReported();
     if (appendCount === this.acknowledgedCount) return Promise.resolve(this.getAcknowledgedOffset());
     if (this.isAborted()) return Promise.reject(this.signal.reason);
     let previous: Waiter | undefined;

@@ -13,6 +13,7 @@ import {
 import type { ClientOptions, ConnectionState } from "./options.js";
 import { Stream } from "./stream.js";
 import { Transport } from "./transport.js";
+import { flushProducers } from "./unconfirmed-values.js";
 
 const MAX_CONCURRENT_PURGES = 32;
 
@@ -33,6 +34,14 @@ export class Client {
   /** Returns a handle, without sending a request. */
   getStream(name: string): Stream {
     return new Stream(name, this.#transport, this.#batcher);
+  }
+
+  /**
+   * Waits for the values that this client's producers have now, as before an exit. It fails with `values_not_stored`
+   * if a producer has failed with unacknowledged values, and neither a call nor the log has reported that.
+   */
+  flush({ signal }: { signal?: AbortSignal } = {}): Promise<void> {
+    return flushProducers(this.#transport, signal);
   }
 
   /** Yields streams in bytewise order of their names. Without a partition key in `prefix`, each page queries every group. */

@@ -3,7 +3,7 @@
  * It therefore sends a barrier first, and checks whether the read has missed its first value. See docs/producers.md.
  */
 
-import type { Append, AppendSource } from "./append.js";
+import type { Append } from "./append.js";
 import { buildBarrierRequest } from "./barriers.js";
 import type { Connection } from "./connection.js";
 import { encodeContents } from "./encoding.js";
@@ -19,10 +19,8 @@ import {
   parsePosition,
   type ResultHeaders,
 } from "./protocol.js";
-import { sleep } from "./signals.js";
-import { unconfirmedSources } from "./unconfirmed-values.js";
+import { watchSources } from "./unconfirmed-values.js";
 
-const PRODUCER_POLL_INTERVAL_MS = 10;
 const COMMA = ",".charCodeAt(0);
 
 /** Returns the check that must precede `append`, the first of its producer, or `undefined` if no read has preceded it. */
@@ -30,10 +28,17 @@ export function fenceAfterRead(append: Append): (() => Promise<void>) | undefine
   const { source } = append;
   const read = source.connection.takeFiniteRead();
   if (!read) return undefined;
-  const isBusy = watchOtherProducers(source);
+  const [name, { endpoints }] = [getStoredName(source.name), source.connection.transport];
+  // Their callers may have stopped waiting for them, and a barrier would only make them send their values again.
+  const waitForOthers = watchSources(
+    (other) =>
+      other !== source &&
+      getStoredName(other.name) === name &&
+      other.connection.transport.endpoints.sharesUrl(endpoints),
+  );
   return async () => {
     try {
-      while (isBusy()) await sleep(PRODUCER_POLL_INTERVAL_MS, source.signal);
+      await waitForOthers(source.signal);
       await excludeUnreadAppends(append, read.endOffset);
     } catch (error) {
       // The next producer may continue from the same read.
@@ -41,19 +46,6 @@ export function fenceAfterRead(append: Append): (() => Promise<void>) | undefine
       throw error;
     }
   };
-}
-
-/**
- * Returns whether a running producer of this process is still sending values that it has now, as after the caller's
- * own timeout. A barrier would only make it send them again.
- */
-function watchOtherProducers(source: AppendSource): () => boolean {
-  const [name, { endpoints }] = [getStoredName(source.name), source.connection.transport];
-  const others = [...unconfirmedSources]
-    .filter((other) => other !== source && getStoredName(other.name) === name)
-    .filter((other) => other.connection.transport.endpoints.sharesUrl(endpoints))
-    .map((other) => [other, other.appendCount] as const);
-  return () => others.some(([other, count]) => !other.isAborted() && other.acknowledgedCount < count);
 }
 
 async function excludeUnreadAppends(append: Append, endOffset: string | undefined): Promise<void> {

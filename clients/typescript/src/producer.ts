@@ -110,7 +110,7 @@ export class Producer<T> {
     const endRenewals = this.#idleMonitor.startRenewals();
     return this.#sequence.raceWithAbort(operation).finally(() => {
       endRenewals();
-      this.#sequence.cancelFailureReport?.();
+      this.#sequence.markFailureReported();
     });
   }
 

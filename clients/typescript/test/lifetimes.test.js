@@ -87,6 +87,12 @@ test("each exit stores the submitted values or reports them", TEST_OPTIONS, asyn
   const EXITS = {
     "the end of the script": ["", /^$/, 50],
     "process.exit after flush": ["await producer.flush(); process.exit();", /^$/, 50],
+    "process.exit after the client's flush": ["await client.flush(); process.exit();", /^$/, 50],
+    "a failure that the client's flush reports": [
+      "await client.flush().catch(({ code }) => console.error(code));",
+      /^values_not_stored\n$/,
+      0,
+    ],
     "process.exit": ["process.exit();", /^tailwater: .* "process.exit", have unacknowledged values/],
     "an unobserved failure": ["", /^tailwater: .*"an unobserved failure" may be lost: .*stream_closed/, 0],
     "a failure that flush reports": ["await producer.flush().catch(() => {});", /^$/, 0],
@@ -106,7 +112,8 @@ test("each exit stores the submitted values or reports them", TEST_OPTIONS, asyn
       const source = `
         import { Client } from ${JSON.stringify(import.meta.resolve("@tailwater/client"))};
         const controller = new AbortController();
-        const stream = new Client(${JSON.stringify({ endpoints })}).getStream("${name}");
+        const client = new Client(${JSON.stringify({ endpoints })});
+        const stream = client.getStream("${name}");
         const producer = stream.createProducer({ signal: controller.signal });
         for (let index = 0; index < 50; index++) await producer.submit("a");
         ${ending}`;
