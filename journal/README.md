@@ -11,6 +11,8 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Raft core](raft-core.md) | Why the Raft core is not raft-rs, and its cost for each entry |
 | [Failure cases](failure-cases.md) | How similar systems have failed, the test for each, and the fault runs of release 0.1 |
 | [Voter identity](voter-identity.md) | Generations, two processes with one ID, and the claim of a clean stop |
+| [Reads at replicas](replica-reads.md) | Read indexes, when a follower applies for its tails, and when it drops them |
+| [Follower commits](follower-commits.md) | The rejected design in which a follower commits by itself, and the two guarantees that it broke |
 | [Restart protocol](restart-protocol.md) | Voting after an old or empty disk; the model checks and the holes that were found |
 | [Cluster founding](cluster-founding.md) | Telling a new cluster from a replaced disk |
 | [Cells](cells.md) | Spreading a failed node's leaders, with few peers for each node |
