@@ -145,6 +145,10 @@ The scenario `barriers` is the swarm with producers that are abandoned. It fails
 The scenario `tail-ttl` pauses or cuts off a node whose tails alone keep their streams alive. It fails if a stream never expires. In every
 scenario, the model fails a stream that expires sooner than its TTL after a read or a tail.
 
+The scenario `replica-tails` keeps a tail of every stream on every node. It fails if a transfer causes a read, or if a tail lacks an acknowledged append after 100 ms, or after 10 s while
+one node is cut off, hears its peers late, or has a hung, slow or full disk. `replica-swarm` is the swarm with more tails and reads, and `replica-upgrade` runs them through the upgrade from version 9.
+[Their checks](replica-read-models.md#the-simulator) of messages run in every scenario.
+
 The scenario `metadata` updates, deletes and lists the streams of one [partition key](../docs/conversations.md). It fails if a late update takes effect, a listing is
 stale, incomplete or not newest first, replaced attributes stay in the bucket, or a restore changes the listing.
 

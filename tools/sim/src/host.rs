@@ -368,6 +368,12 @@ pub(crate) fn count_product_paths(process: &Process) {
         add_path_count("state checksum compared", shard.compared_checksum_count);
         add_path_count("receipt cached", shard.cached_receipt_count);
         add_path_count("read planned again", shard.replanned_read_count);
+        add_path_count("read at a follower", shard.follower_read_count);
+        add_path_count("read needs the leader", shard.redirected_read_counts.request);
+        add_path_count("read refused by a follower", shard.redirected_read_counts.replica);
+        add_path_count("read timed out at a follower", shard.redirected_read_counts.timeout);
+        add_path_count("subscription dropped for lag", shard.dropped_subscription_counts.lag);
+        add_path_count("subscription dropped with the state", shard.dropped_subscription_counts.state);
     }
     add_path_count("delta snapshot fetched", sample.stats.snapshots.delta_count);
     add_path_count("full snapshot fetched", sample.stats.snapshots.full_count);

@@ -42,6 +42,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "producer fenced",
     "receipt cached",
     "receipt_searches",
+    "read at a follower",
     "refused: hot budget exhausted",
     "refused: no leader",
     "refused: overloaded",
@@ -94,6 +95,42 @@ fn assert_seeds_reach(scenario: &str, mut seeds: Range<u64>, paths: &[&str]) {
 #[test]
 fn keep_promises_and_reach_rare_paths_in_swarm() {
     assert_seeds_reach("swarm", 0..400, REQUIRED_PATHS);
+}
+
+#[test]
+fn deliver_to_tails_at_replicas_through_transfers_and_faults() {
+    let paths = [
+        "transfer under idle tails",
+        "tails delivered during a fault",
+        "short TTL given under a tail",
+        "subscription dropped for lag",
+        "subscription dropped with the state",
+        "push checked for a gap",
+    ];
+    assert_seeds_reach("replica-tails", 0..40, &paths);
+}
+
+#[test]
+fn keep_promises_with_reads_at_followers() {
+    let paths = [
+        "read at a follower",
+        "read needs the leader",
+        "read refused by a follower",
+        "read timed out at a follower",
+        "commit notice",
+        "follower made to campaign",
+        "push checked for a gap",
+    ];
+    assert_seeds_reach("replica-swarm", 0..60, &paths);
+}
+
+#[test]
+fn read_at_followers_only_after_the_finalization() {
+    assert_seeds_reach(
+        "replica-upgrade",
+        0..24,
+        &["upgrade finalized under faults", "node rolled back", "commit notice"],
+    );
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod clock;
 mod data_loss;
 mod disk;
 mod duplicate;
+mod followers;
 mod membership;
 mod network;
 mod object_store;
@@ -24,6 +25,7 @@ pub(crate) use self::bucket_mistakes::{recover_cluster, resolve_conflicts};
 pub(crate) use self::data_loss::corrupt_file;
 pub(crate) use self::disk::hang_disk;
 pub(crate) use self::duplicate::move_and_return;
+pub(crate) use self::followers::transfer_leadership;
 pub(crate) use self::membership::{change_membership_randomly, find_member_state, request_change};
 pub(crate) use self::object_store::set_store_faults;
 pub(crate) use self::process::{pause_process, stop_cleanly};
@@ -63,6 +65,8 @@ const FAULTS: &[Fault] = list_faults![
     disk::stall_disk,
     duplicate::duplicate_disk,
     duplicate::duplicate_process,
+    followers::delay_input_of_node,
+    followers::transfer_leaderships,
     network::block_random_paths,
     network::delay_random_paths,
     network::isolate_one_node,

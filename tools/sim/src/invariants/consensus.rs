@@ -93,6 +93,13 @@ impl Invariant for Consensus {
                     self.record_verification(group, node, sender.distrust_count.get());
                 }
             }
+            RaftBody::CommitNotice { committed } | RaftBody::ReadIndexResponse { committed, .. } => {
+                self.check_leader(sender, group, term);
+                self.check_committed(group, get_epoch(term), committed.index, committed.term);
+            }
+            RaftBody::ReadIndexRequest { generation: Some(_), .. } if get_epoch(term) == 0 => {
+                self.check_verified(sender, group)
+            }
             RaftBody::AppendResponse { rejoin: Some(_), .. }
             | RaftBody::VoteResponse { rejoin: Some(_), .. } => {
                 self.rejoining_runs.insert(sender.run_id, sender.distrust_count.get());

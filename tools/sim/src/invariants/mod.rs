@@ -10,6 +10,7 @@ mod objects;
 mod placement;
 mod recovery;
 mod redundancy;
+mod replica_reads;
 mod verdicts;
 
 use std::cell::RefCell;
@@ -52,6 +53,7 @@ impl Default for Invariants {
             Box::new(recovery::Recovery),
             Box::new(redundancy::Redundancy::default()),
             Box::new(consensus::Consensus::default()),
+            Box::new(replica_reads::ReplicaReads::default()),
             Box::new(agreement::Agreement::default()),
             Box::new(memory::Memory::default()),
             Box::new(placement::Placement),

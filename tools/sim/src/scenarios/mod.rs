@@ -22,6 +22,7 @@ mod metadata;
 mod peer_traffic;
 mod rare_paths;
 mod reelection;
+mod replica_tails;
 mod slow_decoding;
 mod slow_nodes;
 mod slow_store;
@@ -97,6 +98,9 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "retention", run: || lifecycle::run_retention().boxed_local() },
     Scenario { name: "expiry-overload", run: || lifecycle::run_expiry_overload().boxed_local() },
     Scenario { name: "tail-ttl", run: || tail_ttl::run_tail_ttl().boxed_local() },
+    Scenario { name: "replica-tails", run: || replica_tails::run_replica_tails().boxed_local() },
+    Scenario { name: "replica-swarm", run: || swarm::run_replica_swarm().boxed_local() },
+    Scenario { name: "replica-upgrade", run: || upgrade::run_upgrade_to_replica_reads().boxed_local() },
     Scenario { name: "restore", run: || lifecycle::run_restore().boxed_local() },
     Scenario {
         name: "forced-recovery",

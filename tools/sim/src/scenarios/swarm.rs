@@ -19,7 +19,7 @@ use crate::settings::{BulkRate, Settings};
 use crate::signal::FaultGuard;
 use crate::workloads::{
     FeedWorkload, append_record, retry_until_answered, run_abandoned_producers, run_fork_tree,
-    start_random_workloads,
+    start_random_workloads, start_readers,
 };
 
 /// How long an append may take when a minority has just failed.
@@ -74,6 +74,17 @@ pub(super) async fn run_barriers() {
     for _ in 0..draw_range(2..=4) {
         cluster.spawn_client(run_abandoned_producers(Client::new(&cluster)));
     }
+    run_in_cluster(cluster).await;
+}
+
+/// The swarm, with more tails and reads, and with nodes that read at a follower in their zone.
+pub(super) async fn run_replica_swarm() {
+    let replica_count = draw_option(&[3, 3, 3, 5]);
+    let node_count = u32::from(replica_count) + draw_option(&[0, 1, 3, 3]);
+    let mut settings = Settings { node_count, replica_count, ..Settings::draw_swarm() };
+    settings.bulk_rate = draw_chance(0.3).then(|| draw_bulk_rate(&settings));
+    let cluster = Cluster::bootstrap(settings).await;
+    start_readers(&cluster);
     run_in_cluster(cluster).await;
 }
 

@@ -15,7 +15,7 @@ use crate::random::{draw_chance, draw_duration, draw_element};
 use crate::releases::get_next_version;
 use crate::run_state::{count_path, verify};
 use crate::settings::Settings;
-use crate::workloads::{FeedWorkload, start_random_workloads};
+use crate::workloads::{FeedWorkload, start_random_workloads, start_readers};
 
 /// Upgrades from this release to one whose new version changes nothing.
 pub(super) async fn run_upgrade() {
@@ -30,6 +30,15 @@ pub(super) async fn run_upgrade_to_feeds() {
     let workload = FeedWorkload::start(&cluster);
     upgrade_under_faults(&cluster).await;
     workload.verify_events(&cluster).await;
+}
+
+/// Upgrades to this release from one whose followers serve no reads, with tails that stay open meanwhile.
+pub(super) async fn run_upgrade_to_replica_reads() {
+    let mut settings = draw_settings();
+    settings.node.tuning.supported_versions.newest = ClusterVersion::RELEASE_0_4_REPAIRS;
+    let cluster = Cluster::bootstrap(settings).await;
+    start_readers(&cluster);
+    upgrade_under_faults(&cluster).await;
 }
 
 /// Upgrades to this release from one without the row archive. No table may exist before the finalization.

@@ -84,6 +84,16 @@ pub(crate) fn start_random_workloads(cluster: &Rc<Cluster>) {
     }
 }
 
+/// Starts an appender, and two tails and a reader for each node. The caller must add a stream before it waits.
+pub(crate) fn start_readers(cluster: &Rc<Cluster>) {
+    let client = Client::new(cluster);
+    for _ in 0..cluster.settings.node_count {
+        cluster.spawn_client(run_reader(client.clone()));
+        (0..2).for_each(|_| cluster.spawn_client(run_tail_reader(client.clone())));
+    }
+    cluster.spawn_client(run_appender(client));
+}
+
 /// Adds streams that are never removed, and starts `client_count` clients of each workload that writes or reads.
 pub(crate) fn start_steady_workloads(cluster: &Rc<Cluster>, client_count: usize) {
     (0..cluster.settings.stream_count).for_each(|_| drop(cluster.add_stream(Expiry::Retention, false)));

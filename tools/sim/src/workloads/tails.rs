@@ -89,6 +89,10 @@ impl TailReader {
         })
     }
 
+    pub fn get_next_offset(&self) -> StreamOffset {
+        self.next_offset
+    }
+
     /// Requires the stream to last for its TTL after this tail, less the pauses of `process` beyond `max_pause`.
     pub fn count_toward_ttl(&mut self, process: Rc<Process>, max_pause: Duration) {
         let max_paused_time = process.paused_time.get() + max_pause;
