@@ -16,6 +16,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Restart protocol](restart-protocol.md) | Voting after an old or empty disk; the model checks and the holes that were found |
 | [Cluster founding](cluster-founding.md) | Telling a new cluster from a replaced disk |
 | [Cells](cells.md) | Spreading a failed node's leaders, with few peers for each node |
+| [Triples](triples.md) | Two peers for each node: repairs, migration and leader weights |
 | [Placement](placement.md) | The metadata group, and how replicas and leaders are assigned |
 | [Membership runs](membership-runs.md) | Growth, shrinking and repair under load, and clusters of up to 984 machines |
 | [Partial partitions](partial-partitions.md) | Relaying through a third node |

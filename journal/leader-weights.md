@@ -64,3 +64,4 @@ A node leads only `tailwater_leader_weight` of every 32 groups, if faster replic
 more busy peers, its weight falls while its commits take 1.4 times as long as theirs, and over 8 ms. It rises in small
 steps below 1.2 times. A node starts with its full weight, so [a restart](leadership-moves.md#a-zones-stop) returns its leaderships 2 s after it is ready. After slowness, that takes up to 5 minutes, or 30 s while a third of its peers have a reduced weight too or are out of service.
 While a third of its peers are out of service, it [compares only its lack of CPU time](bugs/weights-invert-without-a-zone.md), and [sheds more slowly](bugs/weights-oscillate-without-a-zone.md).
+A node of a triple [compares itself with its slower peer and the cluster](triples.md#leader-weights-and-ejection). Slowness in the first 20 s after a start lowers no ceiling, and ejects the node only if it is severe.

@@ -169,6 +169,7 @@ The [manual](../docs/operations.md) leaves out these details.
 | `groups_zone_dependent` | Groups that the loss of one zone would stop |
 | `groups_moving`, `groups_to_move` | Running moves, and those plus the planned ones (`null` before a plan) |
 | `remaining_seconds.rebuild`, `.moves`, `.upload_backlog` | Estimates of when no group will be under-replicated, when the moves and drains will end, and when the uploads will have caught up. Each extrapolates the last ten minutes at most, and is `null` unless that work is shrinking |
+| `layout` | `cells` or `triples`, from the start of a migration |
 | `coordinator`, `map_version` | The metadata group's leader, and the version of the [cluster map](../docs/architecture.md#placement-and-failure-detection) |
 | `nodes[].state` | `active`, `dead`, `draining`, `drained` or `removing` |
 | `nodes[].connection_error` | Why the answering node got no report from that node, such as a timeout, an expired certificate or another version |
@@ -194,9 +195,10 @@ The `cluster` commands call these paths under `/v1/cluster/` on the client port.
 | `GET status` | | |
 | `GET top`, which returns `total`, `streams`, `prefixes`, `subjects` and `unreachable_nodes` | | 503 `not_ready` |
 | `GET` or `POST settings`, which return each key's override or `null` | The text of each changed key, or `null` to remove its override | 400 `invalid_setting`, 503 `not_ready` or `metadata_unavailable` |
-| `POST init` | `groups`, `replicas` | 400 `invalid_cluster` or `invalid_object_store`, 409 `already_initialized`, 503 `seed_unavailable` |
-| `POST restore` | Optional `from`, `branch`, `replicas`, `accept_loss` | The same, 400 `invalid_source`, 503 `storage_unavailable` |
+| `POST init` | `groups`, `replicas`, `layout` | 400 `invalid_cluster` or `invalid_object_store`, 409 `already_initialized`, 503 `seed_unavailable` |
+| `POST restore` | Optional `from`, `branch`, `replicas`, `layout`, `accept_loss` | The same, 400 `invalid_source`, 503 `storage_unavailable` |
 | `POST finalize-upgrade`, which returns `previous_version` and `cluster_version` | | 409 `upgrade_refused`, 503 `metadata_unavailable` or `storage_unavailable` |
+| `POST form-triples` | | 409 `change_refused` below cluster version 10, 503 `metadata_unavailable` |
 | `POST drain`, `undrain`, `remove` | `nodes` | 400 `invalid_nodes`, 404 `unknown_node`, 409 `change_refused`, 503 `metadata_unavailable` |
 | `POST claim-bucket`, which answers once the cluster is the owner | Optional `accept_loss` | 400 `invalid_confirmation`, 409 `cluster_superseded`, `bucket_in_use` or `missing_objects`, 503 `metadata_unavailable` or `storage_unavailable`, 504 `outcome_unknown` |
 | `POST trust-disk`, which returns `replica_count` | `node`, `skip_bucket_check` | 400 `invalid_nodes`, 404 `unknown_node`, 409 `directory_superseded`, 503 `not_ready`, `storage_unavailable` |

@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `replace_dead_node_before_draining_one` in `crates/placement/tests/planner.rs` fails without the fix. The tester's script passes.
+**Test.** `replace_dead_node_before_draining_one` in `crates/placement/tests/planner/main.rs` fails without the fix. The tester's script passes.

@@ -12,5 +12,5 @@ detected through replication peers, which a node without replicas lacks, and the
 
 **Cost.** One run ID for each node at the coordinator. By reading, two processes of a drained node still both run until it gets replicas, as at de4f570.
 
-**Test.** `keep_node_whose_reports_alternate_with_those_of_duplicates` in `crates/placement/tests/planner.rs` fails without the fix. On real processes, two runs finished
+**Test.** `keep_node_whose_reports_alternate_with_those_of_duplicates` in `crates/placement/tests/planner/main.rs` fails without the fix. On real processes, two runs finished
 42 attempts each, and the copy exited within 5.4 s in all.

@@ -12,4 +12,4 @@ count like silence.
 
 **Cost.** One more field in a report. A node that keeps running with a hung disk still needs `cluster remove`.
 
-**Tests.** `drain_node_that_reports_with_unhealthy_replicas` and `rebuild_replicas_of_node_in_a_crash_loop` in `crates/placement/tests/planner.rs` fail without the fix. Both of the tester's scripts pass.
+**Tests.** `drain_node_that_reports_with_unhealthy_replicas` and `rebuild_replicas_of_node_in_a_crash_loop` in `crates/placement/tests/planner/main.rs` fail without the fix. Both of the tester's scripts pass.

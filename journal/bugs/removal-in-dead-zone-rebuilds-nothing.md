@@ -17,6 +17,6 @@ limit (`goal.rs`). No node is both, so the goal keeps the removed node.
 **Fix** (8342e2cf). If an operator removes or drains a node that is down, and its zone has no destination, its replicas follow the zone rule of the nodes that are up. They move back when a node of that zone returns.
 A draining node that is up keeps its replicas meanwhile, because moving them would only lower the redundancy.
 
-**Test.** `rebuild_replicas_of_removed_node_outside_its_dead_zone_and_move_them_back` in `crates/placement/tests/planner.rs` fails without the fix. With it, the tester's command finished in about 2 s, in one run.
+**Test.** `rebuild_replicas_of_removed_node_outside_its_dead_zone_and_move_them_back` in `crates/placement/tests/planner/main.rs` fails without the fix. With it, the tester's command finished in about 2 s, in one run.
 
 **Cost.** Until the zone returns, those groups have a quorum within one zone, as they had after the removal of the whole zone.

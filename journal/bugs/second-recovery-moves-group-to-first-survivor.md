@@ -12,5 +12,5 @@ entry with the actual voters at once.
 
 **Cost.** None known.
 
-**Tests.** `keep_group_on_survivor_of_second_recovery` in `crates/placement/tests/planner.rs`. A check in the simulator that no epoch has two sole
+**Tests.** `keep_group_on_survivor_of_second_recovery` in `crates/placement/tests/planner/main.rs`. A check in the simulator that no epoch has two sole
 voters was wrong, and is removed: while only one zone is up, the planner may move a sole replica within it for balance.
