@@ -57,6 +57,7 @@ node. A pause of the follower's own worker counts as 250 ms. No result depends o
 - The leader kept only a follower's latest request. With five voters, each request needs a later round, so a steady series would never have been answered. It keeps the first one too.
 - Request numbers start again when a later epoch erases a replica. So a response counts only in its own term.
 - Catch-up is paced, and took 14 s after a restart. After a stall of 1 s, a follower would have lost its lease to that. A follower with subscribers gets its last 256 KiB without pacing.
+  At first that had no limit for all groups together, which with 3,072 groups would have exempted a whole restart. It is now 8 MiB for each shard in 10 s.
 - A forced recovery gives streams new IDs without an event. The loss of leadership used to drop their subscriptions.
 - A node that alone had no path to the object store used to lead nothing, and so read nothing. As a follower it kept cold reads waiting, [which a lifecycle test found](bugs/follower-waits-for-unreachable-store.md).
 - A leader does not know its followers' tails, which a [`PATCH` to a short TTL](ttl-holds.md) must outlast. Always holding for 25 s would delay expiries in clusters without any tail.

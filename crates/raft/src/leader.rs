@@ -235,10 +235,7 @@ impl Replica {
             while must_send || follower.next_index <= log.get_last().index {
                 let index = follower.next_index - 1;
                 let is_catch_up = index < leader.offered_index;
-                // A follower would drop its subscribers if a short stall were followed by a slow catch-up.
-                let is_paced = is_catch_up
-                    && !(follower.has_subscribers
-                        && log.estimate_bytes_after(index) <= environment.get_max_append_bytes());
+                let is_paced = is_catch_up && !follower.reserve_burst(log, environment);
                 // Measuring reads many entries, which a follower that is down or at its limit would cost in every call.
                 let is_blocked = is_catch_up
                     && !follower.is_probing
@@ -442,6 +439,16 @@ impl Follower {
         self.match_index = self.match_index.max(index);
         self.is_probing &= index + 1 < self.next_index;
         self.next_index = self.next_index.max(index + 1);
+    }
+
+    /// Returns whether the missing entries are sent at once. The follower would drop its subscribers if a short stall
+    /// were followed by a slow catch-up.
+    fn reserve_burst(&self, log: &crate::Log, environment: &mut impl Environment) -> bool {
+        self.has_subscribers && !self.is_probing && {
+            let byte_count = log.estimate_bytes_after(self.next_index - 1);
+            byte_count <= environment.get_max_append_bytes()
+                && environment.reserve_burst_bytes(self.node, byte_count)
+        }
     }
 
     /// Returns the number and the size of the entries that the next append may carry.

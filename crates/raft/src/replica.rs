@@ -35,8 +35,13 @@ pub trait Environment {
     fn is_leader_alive(&self) -> bool;
 
     /// Returns whether `byte_count` bytes of entries may be sent to `node` now. `is_catch_up` is
-    /// true for entries that earlier calls could not send, unless they are few and the follower has subscribers.
+    /// true for entries that earlier calls could not send, unless [`Self::reserve_burst_bytes`] has covered them.
     fn reserve_send_bytes(&mut self, node: NodeId, byte_count: usize, is_catch_up: bool) -> bool;
+
+    /// Returns whether `node`, whose replica has subscribers, may catch up by `byte_count` bytes at once.
+    fn reserve_burst_bytes(&mut self, _node: NodeId, _byte_count: usize) -> bool {
+        false
+    }
 
     /// Returns whether the owner suspects that the replica with `hard_state` is outdated. If so, an unverified
     /// replica votes as [`Trust::Lost`]. A verified one does in a unanimous election, and a quorum counts only one such.

@@ -48,6 +48,10 @@ impl<O: Outbox> Environment for AppendEnvironment<'_, '_, O> {
         self.inner.reserve_send_bytes(node, byte_count, is_catch_up)
     }
 
+    fn reserve_burst_bytes(&mut self, node: NodeId, byte_count: usize) -> bool {
+        self.inner.reserve_burst_bytes(node, byte_count)
+    }
+
     fn get_group_time(&self) -> GroupTime {
         self.time
     }

@@ -13,6 +13,10 @@ use crate::group::{Context, Group};
 
 /// A worker cannot apply entries faster.
 const MAX_BYTES_PER_SECOND: u64 = 50 << 20;
+/// Followers with subscribers may get this much beyond the limit. It is about 3 s of a shard's writes at the peak.
+const MAX_BURST_BYTES: usize = 8 << 20;
+/// Restores a whole burst in about 10 s.
+const BURST_BYTES_PER_TICK: usize = 16 << 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct CatchUpBudget {
@@ -21,12 +25,15 @@ pub(crate) struct CatchUpBudget {
     /// lagging groups. It is negative while those exceed the rest, at most until the next tick.
     sent_bytes: FxHashMap<NodeId, i64>,
     used_bytes: u64,
+    /// The used part of [`MAX_BURST_BYTES`].
+    burst_bytes: usize,
 }
 
 impl CatchUpBudget {
     pub(crate) fn handle_tick(&mut self, bytes_per_second: u64) {
         self.bytes_per_tick =
             (bytes_per_second.min(MAX_BYTES_PER_SECOND) as f64 * TICK_INTERVAL.as_secs_f64()) as i64;
+        self.burst_bytes = self.burst_bytes.saturating_sub(BURST_BYTES_PER_TICK);
         self.sent_bytes.retain(|_, byte_count| {
             self.used_bytes += (*byte_count).clamp(0, self.bytes_per_tick) as u64;
             *byte_count -= self.bytes_per_tick;
@@ -40,6 +47,12 @@ impl CatchUpBudget {
         if is_allowed {
             *sent_bytes += byte_count as i64;
         }
+        is_allowed
+    }
+
+    pub(crate) fn reserve_burst_bytes(&mut self, byte_count: usize) -> bool {
+        let is_allowed = self.burst_bytes + byte_count <= MAX_BURST_BYTES;
+        self.burst_bytes += if is_allowed { byte_count } else { 0 };
         is_allowed
     }
 
@@ -111,5 +124,20 @@ impl Group {
         };
         (self.flush.has_unsent_entries() || self.leader.catch_up.is_some())
             && !has_quorum(membership, |node| node == own_node || is_current(node))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limit_bursts_of_all_groups() {
+        let mut budget = CatchUpBudget::default();
+        let count_bursts =
+            |budget: &mut CatchUpBudget| (0..1000).filter(|_| budget.reserve_burst_bytes(64 << 10)).count();
+        assert_eq!(count_bursts(&mut budget), 128);
+        (0..8).for_each(|_| budget.handle_tick(0));
+        assert_eq!(count_bursts(&mut budget), 2);
     }
 }

@@ -156,6 +156,10 @@ impl Environment for ReplicaEnvironment<'_> {
             && (!is_catch_up || self.context.catch_up_budget.reserve_bytes(node, byte_count))
     }
 
+    fn reserve_burst_bytes(&mut self, node: NodeId, byte_count: usize) -> bool {
+        self.context.health.is_up(node) && self.context.catch_up_budget.reserve_burst_bytes(byte_count)
+    }
+
     fn is_disk_suspected(&self, hard_state: &HardState) -> bool {
         self.context.is_vote_suspected(self.group, hard_state)
     }
