@@ -16,7 +16,7 @@ use tailwater_types::{NodeId, NodeList};
 use crate::assignment::{hash_replica, order_groups};
 use crate::capacity::{FillLevel, ReplicaCapacities};
 use crate::cells::plan_cells;
-use crate::interim::{awaits_departed_nodes, select_interim_moves};
+use crate::interim::{awaits_departed_nodes, overfills_disk, select_interim_moves};
 use crate::quotas::assign_groups;
 use crate::triples::divide_into_triples;
 use crate::zones::{ZoneRule, ZonedNode};
@@ -97,12 +97,12 @@ fn place_in_triples(
         let capacities = if cell.len() > rule.replica_count { capacities } else { &unlimited_capacities };
         Layout::new(cell, &mut voters, rule, map, capacities, |_| true).place_groups(&groups, &is_up);
     }
-    let repairs_only = awaits_departed_nodes(map, nodes, rule);
+    let repairs_only = awaits_departed_nodes(map, nodes, rule) || overfills_disk(map, &voters, capacities);
     if !repairs_only && nodes.iter().all(|node| is_up(node.id)) {
         return voters;
     }
     // Substitutes spread over the whole cluster, because no single disk has space for all of a node's replicas.
-    let mut voters = select_interim_moves(map, &voters, repairs_only, &is_up);
+    let mut voters = select_interim_moves(map, &voters, repairs_only, capacities, &is_up);
     let groups = order_groups(voters.len());
     Layout::new(nodes, &mut voters, rule, map, capacities, &is_up).add_groups(&groups, &is_up);
     voters

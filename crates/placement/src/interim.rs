@@ -1,4 +1,4 @@
-//! The part of the way to triples that is taken while a node is down, or a departed one may return or be replaced.
+//! The part of the way to triples that is taken while a node is down, a departed one may return or be replaced, or a disk is too small.
 //!
 //! Dissolving the triple of one node copies almost four times its replicas, and as many at its return.
 
@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use tailwater_types::{NodeId, NodeList};
 
 use crate::assignment::order_groups;
+use crate::capacity::{FillLevel, ReplicaCapacities};
 use crate::moves::count_replicas;
 use crate::zones::{ZoneRule, ZonedNode};
 use crate::{ClusterMap, MemberState};
@@ -23,13 +24,22 @@ pub(crate) fn awaits_departed_nodes(map: &ClusterMap, active_nodes: &[ZonedNode]
     rule.get_capacity(active_nodes) < rule.get_capacity(&previous_nodes)
 }
 
+/// Returns whether `target` adds replicas to a node beyond the size of its disk.
+pub(crate) fn overfills_disk(map: &ClusterMap, target: &[NodeList], capacities: &ReplicaCapacities) -> bool {
+    let counts = count_replicas(map.groups.iter().flat_map(|placement| &placement.voters));
+    count_replicas(target.iter().flatten()).into_iter().any(|(node, count)| {
+        Some(&count) > counts.get(&node) && !capacities.has_space(node, count, FillLevel::Repair)
+    })
+}
+
 /// Returns the voters of `map`, with those of `target` for the groups that may move there now. With `repairs_only`, a move
-/// must copy only lost replicas. No node gets more replicas than it has in `target`. The groups that still have
+/// must copy only lost replicas. No node gets more replicas than it has in `target`, or than fit on its disk. The groups that still have
 /// inactive voters then need substitutes outside their cells.
 pub(crate) fn select_interim_moves(
     map: &ClusterMap,
     target: &[NodeList],
     repairs_only: bool,
+    capacities: &ReplicaCapacities,
     is_up: impl Fn(NodeId) -> bool,
 ) -> Vec<NodeList> {
     let is_active = |node: &&NodeId| map.get_member_state(**node) == MemberState::Active;
@@ -56,7 +66,10 @@ pub(crate) fn select_interim_moves(
     let mut previous_count = usize::MAX;
     while std::mem::replace(&mut previous_count, groups.len()) > groups.len() {
         groups.retain(|&group| {
-            let has_space = |node: &NodeId| counts.get(node).is_none_or(|&count| count < target_counts[node]);
+            let has_space = |node: &NodeId| {
+                let count = counts.get(node).copied().unwrap_or(0) + 1;
+                count <= target_counts[node] && capacities.has_space(*node, count, FillLevel::Repair)
+            };
             if !list_added(group).iter().all(has_space) {
                 return true;
             }

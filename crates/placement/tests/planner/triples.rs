@@ -282,6 +282,19 @@ fn give_fewer_groups_to_the_triple_of_a_small_disk() {
 }
 
 #[test]
+fn repair_and_regroup_only_onto_disks_with_space() {
+    for (node_count, capacity) in [(6, 2000), (48, 200)] {
+        let mut model = create_triples(&list_zones("abc", node_count));
+        model.capacities = (0..node_count as u32).map(|node| (node, capacity)).collect();
+        model.down_nodes.insert(4);
+        for second_count in [16, REGROUP_SECONDS] {
+            model.settle_with(second_count, |_, _| {});
+            assert_eq!(model.get_max_replica_count(), capacity, "{node_count} nodes after {second_count} s");
+        }
+    }
+}
+
+#[test]
 fn reach_stable_cells_after_random_changes() {
     for seed in 0..40 {
         let mut random = SmallRng::seed_from_u64(seed);
