@@ -27,6 +27,8 @@ But after a restart almost every follower has subscribers, and almost all of the
 | **The same, and for 16 more entries if the previous match was at most two entries ago** | The last column |
 
 The request leaves before the follower's sync, so it reaches the leader before the acknowledgements, and the first delivery to an idle tail waits no longer than any other.
+In one run of a debug build with three nodes on a busy machine, 100 idle streams each had a tail on every node, and got one append. The last of the three deliveries came
+0.6 ms after the first at p50, and 6.9 ms at most.
 
 The table counts requests, responses and notices of one follower. It is from the deterministic cluster of the scenario tests, with 13,000 appends of 300 B at
 130/s to 13 streams at random, beside an idle subscription. Each append commits before the next, so no append carries a commit. CPU time was not measured.

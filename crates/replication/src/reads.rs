@@ -328,7 +328,7 @@ impl Group {
                     self.push_missed_bytes(&read, page.info.tail_offset, time, context);
                     context.page_windows.record_page(read.requester.node, page.data.len());
                 }
-                self.count_served_read(context);
+                self.count_served_read(&read, context);
                 context.send_reply(read.requester, Reply::Read(result));
             }
             Ok(ReadPlan::Stored(stored)) => self.start_stored_read(read, stored, context),
@@ -347,9 +347,9 @@ impl Group {
         None
     }
 
-    fn count_served_read(&self, context: &mut Context) {
+    fn count_served_read(&self, read: &PendingRead, context: &mut Context) {
         context.stats.read_count += 1;
-        context.stats.follower_read_count += u64::from(!self.replica.is_leader());
+        context.stats.follower_read_count += u64::from(read.is_replica_read && !self.replica.is_leader());
     }
 
     /// The job waits for the memory of its page, in the queue of its tier.
@@ -439,7 +439,7 @@ impl Shard {
         let reply = match (result, self.groups.mark_ready(group)) {
             (Ok(page), group) => {
                 context.page_windows.record_page(read.requester.node, page.data.len());
-                group.inspect(|group| group.count_served_read(context));
+                group.inspect(|group| group.count_served_read(&read, context));
                 Reply::Read(Ok(page))
             }
             (Err(StoredReadFailure::Replan), Some(group)) if read.replan_count < MAX_REPLAN_COUNT => {
