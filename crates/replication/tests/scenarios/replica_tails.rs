@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tailwater_replication::{FetchedSnapshot, ForcedEpoch, LoadLimits, NodeCondition};
-use tailwater_streams::archive::ArchiveLookup;
+use tailwater_streams::archive::{ArchiveCommand, ArchiveLookup, ArchiveRun};
 use tailwater_streams::{Command, LogRecord};
 use tailwater_types::*;
 
@@ -247,6 +247,19 @@ fn drop_subscriptions_of_a_diverged_replica() {
         cluster.wait_until(|cluster| cluster[id].get_status().is_diverged);
         assert_eq!(list_losses(&cluster), [id]);
     }
+}
+
+#[test]
+fn drop_subscriptions_on_every_replica_after_the_loss_of_an_archive_table() {
+    let mut cluster = create_subscribed_cluster();
+    let (term, run) =
+        (cluster[1].get_status().term, ArchiveRun { run_id: 1, record_count: 0, byte_count: 0 });
+    for command in [ArchiveCommand::BeginRun(1), ArchiveCommand::CommitRunAfterLoss(run)] {
+        assert_eq!(list_losses(&cluster), []);
+        cluster[1].shard.propose_command(GROUP, term, Command::Archive(Box::new(command)), 0);
+        cluster.deliver_packets();
+    }
+    assert_eq!(list_losses(&cluster), NODES);
 }
 
 #[test]
