@@ -11,6 +11,7 @@ use tailwater_types::{GroupId, LeaderFeedback, StreamCommand};
 
 use crate::Shard;
 use crate::output::Requester;
+use crate::stream_backlogs::StreamBacklogs;
 
 /// The credit shrinks while input waits longer than this for the worker.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(10);
@@ -23,7 +24,11 @@ const LOW_RATE_TICK_COUNT: u32 = 10;
 const LOW_RATE_SHARE_DIVISOR: usize = 4;
 /// With fewer writes in a tick, a delay has another cause, and less credit would not shorten it.
 const MIN_CONGESTING_WRITE_COUNT: usize = 256;
-/// Added to that count for each subscribing read of the tick. Those need no credit, so after a leadership move they would
+/// Beside low-rate clients, this many bytes count as one more write, because they take as much of the worker's time.
+const BYTES_PER_WRITE: usize = 1 << 10;
+/// Routers send a larger write without credit, so less credit would not delay it.
+const MAX_COUNTED_WRITE_BYTES: usize = 28 << 10;
+/// Added to [`MIN_CONGESTING_WRITE_COUNT`] for each subscribing read of the tick. Those need no credit, so after a leadership move they would
 /// take all the time that less credit frees. See `journal/bugs/resubscriptions-take-write-credit.md`.
 const WRITES_PER_SUBSCRIPTION: usize = 2;
 /// Limits that addition for each millisecond of a long cycle. With a short round trip, the count alone is enough credit.
@@ -57,6 +62,8 @@ impl WaitingWrite {
 #[derive(Default)]
 struct TickLoad {
     write_count: usize,
+    /// The payload of the writes that need credit.
+    byte_count: usize,
     low_rate_write_count: usize,
     subscription_count: usize,
     turn_count: u32,
@@ -83,6 +90,7 @@ pub(crate) struct Admission {
     /// In their order of arrival, which no later write overtakes.
     waiting_writes: VecDeque<WaitingWrite>,
     waiting_bytes: usize,
+    pub(crate) stream_backlogs: StreamBacklogs,
 }
 
 impl Default for Admission {
@@ -95,6 +103,7 @@ impl Default for Admission {
             low_rate_tick_count,
             waiting_writes,
             waiting_bytes,
+            stream_backlogs: StreamBacklogs::default(),
         }
     }
 }
@@ -130,11 +139,14 @@ impl Admission {
         let exempt_count = (WRITES_PER_SUBSCRIPTION * load.subscription_count)
             .min(MAX_WRITES_PER_CYCLE_MILLISECOND * cycle_length.as_millis() as usize);
         let is_loaded = load.write_count >= MIN_CONGESTING_WRITE_COUNT + exempt_count;
+        let delays_low_rate_clients = self.low_rate_tick_count > 0
+            && load.write_count + load.byte_count / BYTES_PER_WRITE
+                >= MIN_CONGESTING_WRITE_COUNT + exempt_count;
         let credit = if !self.waiting_writes.is_empty()
             || (is_loaded && load.max_queue_delay > TARGET_QUEUE_DELAY + cycle_length)
         {
             self.credit - self.credit / 4
-        } else if !is_loaded || self.low_rate_tick_count == 0 {
+        } else if !delays_low_rate_clients {
             self.credit + self.credit / 8
         } else if load.total_queue_delay > (LOW_RATE_TARGET_QUEUE_DELAY + cycle_length) * load.turn_count {
             self.credit - self.credit / 16
@@ -170,7 +182,9 @@ impl Shard {
     #[inline]
     pub(crate) fn admit_write(&mut self, group: GroupId, requester: Requester, command: StreamCommand) {
         let admission = &mut self.context.admission;
+        let byte_count = command.operation.get_byte_count();
         admission.load.write_count += 1;
+        admission.load.byte_count += if byte_count <= MAX_COUNTED_WRITE_BYTES { byte_count } else { 0 };
         if !self.context.memory.is_overloaded() && admission.waiting_writes.is_empty() {
             return self.execute_write(group, requester, command);
         }
@@ -246,6 +260,26 @@ mod tests {
         assert_eq!(run_mixed_ticks(&mut admission, 5000, 5000, 5), LeaderFeedback::MAX_CREDIT);
         assert!(run_mixed_ticks(&mut admission, 5000, 1, 5) < 256);
         assert_eq!(run_mixed_ticks(&mut admission, 5000, 0, 5), LeaderFeedback::MAX_CREDIT);
+    }
+
+    #[test]
+    fn shorten_the_queue_for_low_rate_clients_beside_few_writes_of_several_kilobytes() {
+        for (byte_count, low_rate_write_count, is_reduced) in
+            [(300, 1, false), (2500, 1, true), (2500, 0, false)]
+        {
+            let mut admission = Admission::default();
+            for _ in 0..50 {
+                admission.load = TickLoad {
+                    write_count: 150,
+                    byte_count: 150 * byte_count,
+                    low_rate_write_count,
+                    ..TickLoad::default()
+                };
+                admission.load.record_turn(Duration::from_millis(5));
+                admission.handle_tick(Duration::ZERO);
+            }
+            assert_eq!(admission.credit < 256, is_reduced, "{byte_count} bytes");
+        }
     }
 
     #[test]

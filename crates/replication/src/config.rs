@@ -133,6 +133,8 @@ impl Default for DiskLimits {
 pub struct NodeCondition {
     /// The hot-storage budget is exhausted, or the disk is nearly full.
     pub is_full: bool,
+    /// How full that budget is. Heartbeats report it.
+    pub hot_usage: tailwater_types::HotUsage,
     /// The disk is nearly full. Implies `is_full`.
     pub is_disk_full: bool,
     /// The disk has no space for deletions and closures either. Implies `is_disk_full`.

@@ -57,6 +57,7 @@ mod snapshot_fetch;
 mod state_check;
 mod status;
 mod stored_requests;
+mod stream_backlogs;
 mod subscriptions;
 mod successor;
 mod target;

@@ -52,6 +52,8 @@ pub struct ShardStats {
     pub cached_receipt_count: u64,
     /// Writes refused by a budget.
     pub refused_write_count: u64,
+    /// Those that were refused for their stream's backlog, before a hot budget was exhausted.
+    pub backlog_refusal_count: u64,
     /// Pre-votes started.
     pub campaign_count: u64,
     /// Elections won.

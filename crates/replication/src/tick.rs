@@ -43,6 +43,7 @@ impl Shard {
         let silent_peers = self.check_health(elapsed, disk_wait);
         self.check_reservation();
         self.redirect_waiting_writes();
+        self.maintain_stream_backlogs();
         if self.is_heartbeat_due() {
             self.send_heartbeats(wall_time);
             self.plan_probes();

@@ -45,6 +45,10 @@ impl Group {
         if let Some(refusal) = refusal.or_else(|| self.check_group_budgets(&command.operation, context)) {
             return self.refuse_write(&write, refusal, context);
         }
+        if self.exceeds_backlog_limit(command, context) {
+            context.stats.backlog_refusal_count += 1;
+            return self.refuse_write(&write, Unavailability::HotBudgetExhausted, context);
+        }
         if write.lookup.is_none() && context.machines.needs_lookup(self.id, command) {
             return self.wait_for_lookup(command.name.clone(), LookupRequest::Write(write), context);
         }
@@ -125,6 +129,7 @@ impl Group {
     ) {
         match result {
             WriteResult::Outcome(outcome) => {
+                self.charge_backlog(&command, &outcome, context);
                 let is_out_of_order = matches!(
                     outcome,
                     Outcome::Rejected(StreamError::SequenceGap { .. } | StreamError::EpochMustStartAtZero)

@@ -9,8 +9,8 @@ pub enum UnavailableCause {
     /// No leader answered before the request's deadline.
     #[error("the stream's group has no reachable leader; if that lasts, see `tailwater cluster status`")]
     NoLeader,
-    /// The hot-storage budget is exhausted.
-    #[error("the hot-storage budget is exhausted")]
+    /// The hot-storage budget is exhausted, or the stream's share of it.
+    #[error("the hot-storage budget is exhausted, or this stream's share of it")]
     HotBudgetExhausted,
     /// A memory or queue limit is reached, on this node or on the leader.
     #[error("a memory or queue limit is reached")]

@@ -209,6 +209,11 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
         ("change_log_bytes", "Row keys on disk for delta snapshots.", stats.store.change_log_bytes),
         ("refused_writes_total", "Writes refused by a budget.", sum_shards(|s| s.refused_write_count)),
         (
+            "backlog_refusals_total",
+            "Writes refused for their stream's backlog, before the hot budget is exhausted.",
+            sum_shards(|s| s.backlog_refusal_count),
+        ),
+        (
             "cached_receipts_total",
             "Retried appends answered from the receipt cache.",
             sum_shards(|s| s.cached_receipt_count),
@@ -301,6 +306,11 @@ fn add_gateway_metrics(output: &mut Exposition, server: &Server) {
     };
     add_sum("http_connections", "Open client connections.", |m| &m.open_connections);
     add_sum("http_shed_writes_total", "Writes refused because of overload.", |m| &m.shed_writes);
+    add_sum(
+        "http_busy_writes_total",
+        "Write requests of clients with many in progress, which yield to others.",
+        |m| &m.busy_writes,
+    );
     add_sum("http_evicted_clients_total", "Slow clients dropped at the backlog limit.", |m| {
         &m.evicted_clients
     });

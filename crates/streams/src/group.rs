@@ -177,6 +177,25 @@ impl Group {
         (stream.check_visibility().is_ok() && command.condition.is_none_or(is_met)).then_some(stream)
     }
 
+    pub fn is_known_repetition(&self, cache: &mut RowCache, command: &StreamCommand) -> bool {
+        let slots = self.find_command_slots(cache, command);
+        let Some(stream) = self.find_addressed_stream(cache.get_row(slots.stream), command) else {
+            return false;
+        };
+        let spilled_producer = match slots.producer.map(|slot| cache.get_row(slot)) {
+            Some(Row::Producer(producer)) => Some(producer),
+            _ => None,
+        };
+        let is_retry = |tuple: &tailwater_types::ProducerTuple| {
+            stream
+                .find_producer(spilled_producer, &tuple.id)
+                .is_some_and(|producer| producer.has_passed_tuple(tuple))
+        };
+        stream.lifecycle.close_reason.is_some()
+            || matches!(command.operation, Operation::Create(_))
+            || command.operation.get_producer().is_some_and(is_retry)
+    }
+
     pub fn find_next_sequence(&self, cache: &mut RowCache, command: &StreamCommand) -> Option<u64> {
         let tuple = command.operation.get_producer()?;
         let slots = self.find_command_slots(cache, command);

@@ -131,6 +131,12 @@ impl StateMachines {
         get_group(&mut self.groups, group).find_next_sequence(&mut self.cache, command)
     }
 
+    /// Returns whether the applied state shows that `command` stores no bytes, because its stream is closed, its producer
+    /// is past it, or it creates a stream that exists. Returns false if a row is not loaded.
+    pub fn is_known_repetition(&mut self, group: GroupId, command: &StreamCommand) -> bool {
+        get_group(&mut self.groups, group).is_known_repetition(&mut self.cache, command)
+    }
+
     /// Returns the incarnation that `command` addresses in the applied state. Returns `None` if there is
     /// none that is visible, its row is not loaded, or it does not meet the command's condition.
     pub fn find_incarnation(&mut self, group: GroupId, command: &StreamCommand) -> Option<StreamId> {

@@ -225,6 +225,8 @@ pub struct Heartbeat {
     pub client_delay_ms: u16,
     /// Whether the disk has no space for deletions and evictions.
     pub is_disk_exhausted: bool,
+    /// How full the hot-storage budget is. A leader refuses its largest streams for that.
+    pub hot_usage: crate::HotUsage,
 }
 
 /// Identifies one attempt of a request among those of its node.

@@ -416,6 +416,11 @@ fn recover_on_finite_disks() {
 }
 
 #[test]
+fn outlast_store_stall_beside_runaway_writer() {
+    assert_seeds_pass("runaway-writer", 0..4);
+}
+
+#[test]
 fn drain_after_store_stall() {
     assert_seeds_pass("short-store-stall", 0..1);
 }

@@ -223,11 +223,13 @@ impl HealthMonitor {
 
 impl ConditionSource for HealthMonitor {
     fn get_node_condition(&self) -> NodeCondition {
-        let is_over_budget = self.shared.check_hot_budget(self.node.get_hot_budget_bytes());
+        let budget_bytes = self.node.get_hot_budget_bytes();
+        let hot_bytes = self.shared.check_hot_budget(budget_bytes);
         let disk_space = *self.shared.disk_space.lock();
         let permit = self.ownership.get_serving_permit();
         NodeCondition {
-            is_full: is_over_budget || disk_space.is_full(),
+            is_full: hot_bytes >= budget_bytes || disk_space.is_full(),
+            hot_usage: tailwater_types::HotUsage::new(hot_bytes, budget_bytes),
             is_disk_full: disk_space.is_full(),
             is_disk_exhausted: disk_space.is_exhausted(),
             disk_limits: disk_space.get_entry_limits(

@@ -44,16 +44,16 @@ impl Shared {
         self.checkpoints.pending_stream_bytes.load(Ordering::Relaxed).max(0).cast_unsigned()
     }
 
-    /// Returns whether the bytes that wait for upload have reached `budget_bytes`. Uploads and metrics see only saved
+    /// Returns the bytes that wait for upload, which count against `budget_bytes`. Uploads and metrics see only saved
     /// bytes, so it requests a checkpoint once those in memory take a quarter of the budget, or exhaust it.
-    pub fn check_hot_budget(&self, budget_bytes: u64) -> bool {
+    pub fn check_hot_budget(&self, budget_bytes: u64) -> u64 {
         let pending_bytes = self.get_pending_stream_bytes();
         let saved_bytes = self.store.get_stats().untiered_bytes;
         let is_exhausted = saved_bytes + pending_bytes >= budget_bytes;
         if (is_exhausted || pending_bytes >= budget_bytes / 4) && saved_bytes < budget_bytes {
             self.checkpoints.request_now();
         }
-        is_exhausted
+        saved_bytes + pending_bytes
     }
 }
 

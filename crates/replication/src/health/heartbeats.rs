@@ -76,6 +76,7 @@ impl Context {
             legacy_stop_time: self.condition.legacy_stop_time,
             client_delay_ms: self.health.heartbeats.max_client_delay_ms,
             is_disk_exhausted: self.condition.is_disk_exhausted,
+            hot_usage: self.condition.hot_usage,
         }
     }
 }

@@ -19,7 +19,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tailwater_types::{CommitDelay, Fitness, GroupId, Heartbeat, LeaderCapacity, NodeId, RunId, UnixMillis};
+use tailwater_types::{
+    CommitDelay, Fitness, GroupId, Heartbeat, HotUsage, LeaderCapacity, NodeId, RunId, UnixMillis,
+};
 
 use self::disk::DiskSpeed;
 use self::heartbeats::HeartbeatSchedule;
@@ -66,6 +68,7 @@ impl Peer {
 pub(crate) struct FailureDetector {
     peers: FxHashMap<NodeId, Peer>,
     is_any_full: bool,
+    is_any_limiting_backlogs: bool,
     /// Link resets since the start, of all nodes.
     link_reset_count: u64,
     zones: ZoneMap,
@@ -108,7 +111,7 @@ impl FailureDetector {
     /// Returns the nodes that have timed out since the previous tick, `elapsed` ago.
     fn expire_peers(&mut self, now: Duration, elapsed: Duration) -> SmallVec<[NodeId; 2]> {
         let mut timed_out_nodes = SmallVec::new();
-        self.is_any_full = false;
+        (self.is_any_full, self.is_any_limiting_backlogs) = (false, false);
         self.peers.retain(|&node, peer| {
             if elapsed > LOCAL_PAUSE_THRESHOLD {
                 peer.last_contact_at = now.min(peer.last_contact_at + elapsed);
@@ -118,6 +121,8 @@ impl FailureDetector {
                 timed_out_nodes.push(node);
             }
             self.is_any_full |= peer.heartbeat.is_some_and(|(heartbeat, _)| heartbeat.is_full);
+            self.is_any_limiting_backlogs |=
+                peer.heartbeat.is_some_and(|(heartbeat, _)| heartbeat.hot_usage.is_limiting());
             silence < PEER_RETENTION
         });
         timed_out_nodes
@@ -229,6 +234,16 @@ impl FailureDetector {
 
     pub(crate) fn is_full(&self, node: NodeId) -> bool {
         self.find_live_heartbeat(node).is_some_and(|heartbeat| heartbeat.is_full)
+    }
+
+    pub(crate) fn is_any_limiting_backlogs(&self) -> bool {
+        self.is_any_limiting_backlogs
+    }
+
+    /// A full node takes only the entries that a quorum needs, so refusing others would keep nothing for it.
+    pub(crate) fn get_hot_usage(&self, node: NodeId) -> HotUsage {
+        let heartbeat = self.find_live_heartbeat(node).filter(|heartbeat| !heartbeat.is_full);
+        heartbeat.map(|heartbeat| heartbeat.hot_usage).unwrap_or_default()
     }
 
     pub(crate) fn is_disk_exhausted(&self, node: NodeId) -> bool {

@@ -7,6 +7,7 @@ mod cluster;
 mod congestion;
 mod corruption;
 mod forced_recovery;
+mod hot_budget;
 mod leader_change;
 mod leadership;
 mod load_limits;

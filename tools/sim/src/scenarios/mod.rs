@@ -23,6 +23,7 @@ mod peer_traffic;
 mod rare_paths;
 mod reelection;
 mod replica_tails;
+mod runaway_writer;
 mod slow_decoding;
 mod slow_nodes;
 mod slow_store;
@@ -64,6 +65,7 @@ pub const SCENARIOS: &[Scenario] = &[
         name: "short-store-stall",
         run: || store_stall::run_store_stall(Duration::from_secs(60)).boxed_local(),
     },
+    Scenario { name: "runaway-writer", run: || runaway_writer::run_runaway_writer().boxed_local() },
     Scenario { name: "finite-disks", run: || finite_disks::run_finite_disks().boxed_local() },
     Scenario { name: "slow-store", run: || slow_store::run_slow_store().boxed_local() },
     Scenario { name: "slow-decoding", run: || slow_decoding::run_slow_decoding().boxed_local() },
