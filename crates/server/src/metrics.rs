@@ -158,9 +158,30 @@ pub(crate) async fn render_metrics(server: &Server) -> String {
 }
 
 fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
-    let sum_shards = |select: fn(&ShardStats) -> u64| stats.shards.iter().map(select).sum();
+    let sum_shards = |select: fn(&ShardStats) -> u64| stats.shards.iter().map(select).sum::<u64>();
     let sum_routers =
         |select: fn(&RouterStats) -> usize| stats.routers.iter().map(select).sum::<usize>() as u64;
+    output.add_labelled_metric(
+        "redirected_reads_total",
+        "Reads that followers have left to their leaders.",
+        "cause",
+        [
+            ("request", sum_shards(|s| s.redirected_read_counts.request)),
+            ("replica", sum_shards(|s| s.redirected_read_counts.replica)),
+            ("timeout", sum_shards(|s| s.redirected_read_counts.timeout)),
+        ],
+    );
+    output.add_labelled_metric(
+        "dropped_subscriptions_total",
+        "Subscriptions that replicas have dropped, and that routers must replace.",
+        "cause",
+        [
+            ("lag", sum_shards(|s| s.dropped_subscription_counts.lag)),
+            ("state", sum_shards(|s| s.dropped_subscription_counts.state)),
+            ("subscriber", sum_shards(|s| s.dropped_subscription_counts.subscriber)),
+            ("leader_change", sum_shards(|s| s.dropped_subscription_counts.leader_change)),
+        ],
+    );
     for (name, help, value) in [
         ("replicas", "Replicas on this node.", sum_shards(|s| s.replica_count as u64)),
         ("streams", "Streams in those replicas.", sum_shards(|s| s.stream_count)),
@@ -185,7 +206,11 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
             "Replicas that must rejoin before they vote.",
             stats.missing_voter_count as u64,
         ),
-        ("subscriptions", "Subscriptions to streams led here.", sum_shards(|s| s.subscription_count as u64)),
+        (
+            "subscriptions",
+            "Subscriptions that these replicas push to.",
+            sum_shards(|s| s.subscription_count as u64),
+        ),
         ("memory_low", "1 while queues are shrunk to stay within the budget.", stats.is_memory_low.into()),
         ("unsaved_bytes", "Applied changes in no checkpoint.", sum_shards(|s| s.unsaved_bytes as u64)),
         ("raft_log_bytes", "Raft log entries in memory.", sum_shards(|s| s.log_bytes as u64)),
@@ -217,6 +242,11 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
             "cached_receipts_total",
             "Retried appends answered from the receipt cache.",
             sum_shards(|s| s.cached_receipt_count),
+        ),
+        (
+            "follower_reads_total",
+            "Reads that followers have answered.",
+            sum_shards(|s| s.follower_read_count),
         ),
         ("replanned_reads_total", "Stored reads planned again.", sum_shards(|s| s.replanned_read_count)),
         (
