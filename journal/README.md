@@ -94,6 +94,8 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [TypeScript readers](typescript-readers.md) | Pages, the fallback to long-poll, and shared responses |
 | [Overload](overload.md) | When to refuse writes and whose, and the collapse after an outage |
 | [Routing and tails](routing-and-tails.md) | Retries through elections, and shared subscriptions |
+| [Replica routing](replica-routing.md) | Which replica serves a read, the fallback to the leader, and subscriptions that move |
+| [Receipt cache](receipt-cache.md) | Answering recent retries from memory |
 | [Peer connections](peer-connections.md) | Shared connections and paced writes in a large cluster |
 | [CPU per append](cpu-per-append.md) | Cache misses, compression and allocation on the append path; one hot stream |
 | [Build settings](build-settings.md) | Profile-guided optimization, fat LTO, jemalloc and the allocation cache |

@@ -45,6 +45,6 @@ In 400 seeds it answered 5,581 retries from the cache, beside 12,260 searches.
 
 ## Rules in detail
 
-- The budget is 1% of `node.memory_budget`, at most 16 MiB for each shard. It is taken from the row cache.
+- The budget is 1% of `node.memory_budget`, at most 16 MiB for each worker. It is taken from the row cache.
 - An entry is found only by its stream's incarnation, the producer's whole ID, the epoch and the sequence number. A snapshot or a removal makes all entries of its replica unreachable.
 - A producer keeps at most its last 4,096 receipts of each checkpoint. Older ones, and those that a node has checkpointed before its start, need a search.

@@ -13,7 +13,7 @@ use tailwater_types::{BlockingExecutor, NodeId, RunId, UnixMillis, VersionRange}
 use crate::{ControlTransport, WorkerLayout};
 
 const MIN_RESERVED_DISK_BYTES: u64 = 128 << 20;
-/// Holds over a million receipts of active producers, and bounds the time to sort them.
+/// For each worker. It holds over a million receipts of active producers, and bounds the time to sort them.
 const MAX_RECEIPT_CACHE_BYTES: usize = 16 << 20;
 /// Compressing fragments at this rate takes about a tenth of a core.
 const COMPRESSION_BYTES_PER_WORKER_SECOND: u64 = 12_000_000;
@@ -175,7 +175,7 @@ impl NodeConfig {
         };
         let (shard_count, client_worker_count) = (layout.shard_count, layout.get_client_workers().len());
         let task_router_percent = u64::from(layout.is_split());
-        let receipt_cache_bytes = (get_node_share(1) / shard_count).min(MAX_RECEIPT_CACHE_BYTES);
+        let receipt_cache_bytes = get_node_share(1).min(MAX_RECEIPT_CACHE_BYTES * layout.worker_count);
         Budgets {
             block_cache_bytes: get_node_share(10),
             upload_bytes: get_node_share(6),
@@ -184,8 +184,8 @@ impl NodeConfig {
             object_cache_bytes: get_node_share(2),
             delta_bytes: get_node_share(3),
             stored_read_bytes: get_message_share(4, shard_count),
-            row_cache_bytes: get_node_share(14) / shard_count - receipt_cache_bytes,
-            receipt_cache_bytes: self.tuning.receipt_cache_bytes.unwrap_or(receipt_cache_bytes),
+            row_cache_bytes: (get_node_share(14) - receipt_cache_bytes) / shard_count,
+            receipt_cache_bytes: self.tuning.receipt_cache_bytes.unwrap_or(receipt_cache_bytes / shard_count),
             log_bytes: get_message_share(12, shard_count),
             unsaved_bytes: get_message_share(12, shard_count),
             router_bytes: get_message_share(8 - task_router_percent, client_worker_count),
