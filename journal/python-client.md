@@ -43,6 +43,9 @@ had a task, and sent a needless renewal after 250 ms. With a timer instead, p99 
 collection from 104 to 69 ms (one run of 11 s each). Five minutes beside the TypeScript benchmark had a p99 of 202 ms, and 190 ms with a
 node's death. Alone, and with a later server, the latter had 149 ms.
 
+**Costs of the [checks at each value](bugs/python-close-discards-values.md).** Against 5b9a81a1, with 300 producers and two shared cores, in three alternating runs: an append took 47.5, 50.7 and 50.3 µs of CPU time instead of
+46.0, 45.2 and 49.7. In the same runs, a message of 8 MB took 48, 43 and 33 ms to read instead of 145, 110 and 106, because the SSE parser no longer copies an incomplete line for each chunk.
+
 ## Other decisions
 
 | Question | Choice |
@@ -50,6 +53,7 @@ node's death. Alone, and with a later server, the latter had 149 ms.
 | Streams with different tokens | Separate requests, since a batch has one `Authorization` header |
 | Silent connections | A 2 s attempt timeout that doubles. A timeout also replaces the endpoint's pool, whose idle connections may be silent too |
 | Requests that are unsafe when late | `delete` keeps the long timeout. `trim("now")` resolves the tail first, so that a retry discards no newer bytes |
+| aiohttp repeats a `PUT` whose connection closes | A middleware changes the error's type. It replaces a private attribute, and was tested with aiohttp 3.12.0 and 3.14.5 |
 | A node's own 500 | Permanent. Only a 5xx without a node's error code counts as a proxy's |
 
 ## Rules in detail

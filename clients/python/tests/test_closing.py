@@ -14,7 +14,7 @@ from tailwater import AsyncClient, Client, RetryPolicy, Stream, StreamClosedErro
 
 EXPECTED_TEXT = "".join(f"{index} " for index in range(50))
 PRELUDE = """
-import asyncio, atexit, gc, multiprocessing, os, sys, threading, time
+import asyncio, atexit, gc, multiprocessing, os, sys, warnings
 from tailwater import AsyncClient, Client
 
 endpoints, name = [sys.argv[1]], sys.argv[2]
@@ -54,6 +54,7 @@ PROGRAMS = {
     """,
     "fork with pending values": """
         submit_values(client := Client(endpoints))
+        warnings.filterwarnings("ignore", "This process .* is multi-threaded")
         if os.fork() == 0:
             client.get_stream(name).get_info()
             sys.exit()

@@ -19,7 +19,7 @@ if sys.argv[3] == "import first":
     import tailwater
 import gevent.monkey
 gevent.monkey.patch_all(ssl=sys.argv[3] != "import first")
-import asyncio
+import asyncio, os
 from tailwater import Client
 
 def get_token(name):
@@ -41,6 +41,13 @@ gevent.joinall(greenlets + [gevent.spawn(use_own_client) for _ in range(3)], rai
 with gevent.Timeout(0.1, False):
     list(shared_client.get_stream(sys.argv[2]).read_text())
 asyncio.run(asyncio.sleep(0.01))
+# The child's copy of the client's greenlet must not run this callback.
+parent_id = os.getpid()
+shared_client._session[1].thread._call_soon(lambda: os.getpid() == parent_id or os._exit(1))
+if (child_id := os.fork()) == 0:
+    shared_client.get_stream(sys.argv[2]).get_info()
+    os._exit(0)
+assert os.waitpid(child_id, 0)[1] == 0
 shared_client.get_stream(sys.argv[2]).create_producer().submit("b")
 """
 

@@ -6,20 +6,51 @@ refuse their queries, and a second loop could not start.
 
 import asyncio
 import importlib
+import os
+import selectors
 import sys
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import Any
+from typing import Any, NamedTuple
 
-# For each loop's greenlet, the running loop and the generator hooks that apply after its next switch.
-inactive_states: dict[object, tuple[asyncio.AbstractEventLoop | None, Any]] = {}
+
+class ThreadState(NamedTuple):
+    loop: asyncio.AbstractEventLoop | None = None
+    task: asyncio.Task[Any] | None = None
+    generator_hooks: Any = (None, None)
+
+
+# For each loop's greenlet, the state that applies after its next switch.
+inactive_states: dict[object, ThreadState] = {}
 
 
 def swap_state(greenlet: object) -> None:
-    loop, hooks = inactive_states[greenlet]
-    inactive_states[greenlet] = asyncio._get_running_loop(), sys.get_asyncgen_hooks()
-    asyncio._set_running_loop(loop)
-    sys.set_asyncgen_hooks(*hooks)
+    new_state, loop = inactive_states[greenlet], asyncio._get_running_loop()
+    # From Python 3.14 on, the current task also belongs to the native thread.
+    if task := asyncio.current_task(loop) if loop else None:
+        asyncio._leave_task(task.get_loop(), task)
+    inactive_states[greenlet] = ThreadState(loop, task, sys.get_asyncgen_hooks())
+    asyncio._set_running_loop(new_state.loop)
+    if new_state.task:
+        asyncio._enter_task(new_state.task.get_loop(), new_state.task)
+    sys.set_asyncgen_hooks(*new_state.generator_hooks)
+
+
+def create_greenlet_loop() -> asyncio.AbstractEventLoop:
+    """The loop of another policy, such as uvloop's, would never yield to other greenlets."""
+    process_id = os.getpid()
+
+    # gevent may replace the base class after the import of this module.
+    class ParentSelector(selectors.DefaultSelector):
+        def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
+            events = super().select(timeout)
+            if os.getpid() != process_id:
+                # Unlike a thread, a greenlet survives a fork. It would read from its parent's sockets.
+                threading.Event().wait()
+            return events
+
+    return asyncio.SelectorEventLoop(ParentSelector())
 
 
 class SwitchTracer:
@@ -48,7 +79,7 @@ def isolate_asyncio_state() -> Iterator[None]:
     if main_greenlet not in traced_main_greenlets:
         traced_main_greenlets.add(main_greenlet)
         module.settrace(SwitchTracer(module.gettrace()))
-    inactive_states[greenlet] = None, (None, None)
+    inactive_states[greenlet] = ThreadState()
     swap_state(greenlet)
     try:
         yield

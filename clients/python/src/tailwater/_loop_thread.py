@@ -15,7 +15,7 @@ from typing import Any, Generic, TypeVar
 
 from ._errors import TailwaterError
 from ._executor import DaemonExecutor, create_client_thread
-from ._greenlets import isolate_asyncio_state
+from ._greenlets import create_greenlet_loop, isolate_asyncio_state
 from ._lifecycle import Lifecycle
 from ._running_producers import record_blocking_call
 
@@ -71,8 +71,7 @@ class LoopThread:
     def _run_loop(self, loops: "queue.SimpleQueue[Any]", creator_id: int) -> None:
         is_greenlet = threading.get_native_id() == creator_id
         try:
-            # The loop of another policy, such as uvloop's, would never yield to other greenlets.
-            loop = asyncio.SelectorEventLoop() if is_greenlet else asyncio.new_event_loop()
+            loop = create_greenlet_loop() if is_greenlet else asyncio.new_event_loop()
         except Exception as error:
             loops.put(error)
             return

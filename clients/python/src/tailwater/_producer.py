@@ -359,7 +359,9 @@ class AsyncProducer(Generic[T]):
         closing_tasks.add(task)
         task.add_done_callback(closing_tasks.discard)
         task.add_done_callback(finish_block)
-        await self._wait_as_caller(asyncio.shield(task))
+        # From Python 3.14 on, `asyncio.shield` would log the error that `finish_block` retrieves.
+        await self._wait_as_caller(asyncio.wait([task]))
+        task.result()
 
     async def _close_after_block(self, error: BaseException | None) -> None:
         reason, was_reported = select_close_reason(error), self._is_loss_reported
