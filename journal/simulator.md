@@ -165,7 +165,10 @@ node lacks a committed change.
 
 The scenario `slow-nodes` slows CPUs, disks and links for up to 100 s. It fails if a healthy node is
 [ejected](../docs/operations.md#readiness), a node is ejected over four times, more than a quarter of the nodes stay ejected for
-3 s, the only slow node serves or leads after 10 s, or a recovered node never returns.
+3 s, the only slow node serves or leads after 10 s, or a recovered node never returns. `triples-slow-nodes` also fails if two nodes of a [triple](triples.md) stay ejected.
+
+The scenarios `triples-migration` and `triples-upgrade` migrate to triples under the swarm's faults, beside changes of the nodes or a rolling upgrade with rollbacks. They also fail if the
+request succeeds before the finalization, or a cell that could be divided remains.
 
 In the scenario `slow-store`, one client requests several times more history than a slow store delivers. It fails if an append or
 a read of new bytes is delayed, a refusal is late, a second client's reads are mostly refused, or refusals continue after the store has recovered.

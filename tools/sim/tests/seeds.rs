@@ -572,3 +572,18 @@ fn eject_few_slow_nodes_without_flapping() {
     let paths = ["slow link ejected no node", "only slow node stayed ejected", "node ejected again"];
     assert_seeds_reach("slow-nodes", 0..12, &paths);
 }
+
+#[test]
+fn eject_at_most_one_node_of_each_triple() {
+    assert_seeds_reach(
+        "triples-slow-nodes",
+        0..6,
+        &["slow link ejected no node", "only slow node stayed ejected"],
+    );
+}
+
+#[test]
+fn migrate_to_triples_under_faults() {
+    assert_seeds_reach("triples-migration", 0..20, &["triples requested under faults", "node declared dead"]);
+    assert_seeds_reach("triples-upgrade", 0..10, &["node rolled back"]);
+}

@@ -30,12 +30,14 @@ mod slow_store;
 mod store_stall;
 mod swarm;
 mod tail_ttl;
+mod triples;
 mod upgrade;
 
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+use tailwater_node::ClusterLayout;
 
 pub(crate) use self::archive::enable_archive;
 use self::archive::{run_sometimes_with_archive, run_with_archive};
@@ -166,7 +168,13 @@ pub const SCENARIOS: &[Scenario] = &[
         name: "archive-recovery",
         run: || run_with_archive(forced_recovery::run_forced_recovery(SurvivorCopy::Random)),
     },
-    Scenario { name: "slow-nodes", run: || slow_nodes::run_slow_nodes().boxed_local() },
+    Scenario { name: "slow-nodes", run: || slow_nodes::run_slow_nodes(ClusterLayout::Cells).boxed_local() },
+    Scenario {
+        name: "triples-slow-nodes",
+        run: || slow_nodes::run_slow_nodes(ClusterLayout::Triples).boxed_local(),
+    },
+    Scenario { name: "triples-migration", run: || triples::run_migration().boxed_local() },
+    Scenario { name: "triples-upgrade", run: || triples::run_upgrade().boxed_local() },
     Scenario { name: "fan-out", run: || fan_out::run_fan_out().boxed_local() },
     Scenario { name: "failed-cold-reads", run: || rare_paths::run_failed_cold_reads().boxed_local() },
     Scenario { name: "outdated-read-plans", run: || rare_paths::run_outdated_read_plans().boxed_local() },

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tailwater_node::Impairment;
+use tailwater_node::{ClusterLayout, Impairment};
 use tailwater_types::{Expiry, NodeId};
 use tokio::time::{Instant, sleep};
 
+use super::triples::migrate_to_triples;
 use crate::client::Client;
 use crate::cluster::Cluster;
 use crate::faults::{Resource, slow_down_resource};
@@ -42,8 +43,11 @@ enum Pattern {
     UnderLoad,
 }
 
-pub(super) async fn run_slow_nodes() {
-    let node_count = draw_option(&[3, 3, 4, 6, 9, 12]);
+pub(super) async fn run_slow_nodes(layout: ClusterLayout) {
+    let node_count = draw_option(match layout {
+        ClusterLayout::Cells => &[3, 3, 4, 6, 9, 12],
+        ClusterLayout::Triples => &[6, 9, 12][..],
+    });
     let settings = Settings {
         node_count,
         group_count: 6 * node_count,
@@ -53,6 +57,9 @@ pub(super) async fn run_slow_nodes() {
         ..Settings::create_production_like()
     };
     let cluster = Cluster::bootstrap(settings).await;
+    if layout == ClusterLayout::Triples {
+        migrate_to_triples(&cluster).await;
+    }
     (0..cluster.settings.stream_count).for_each(|_| drop(cluster.add_stream(Expiry::Retention, false)));
     (0..2 * node_count).for_each(|_| cluster.spawn_client(run_appender(Client::new(&cluster))));
     sleep(Duration::from_secs(3)).await;
@@ -154,6 +161,14 @@ fn list_ejected_nodes(cluster: &Cluster) -> BTreeSet<NodeId> {
     cluster.list_machines().iter().filter(|machine| is_ejected(machine)).map(|machine| machine.id).collect()
 }
 
+/// Returns whether two of `nodes` are in one triple.
+fn share_triple(cluster: &Cluster, nodes: &BTreeSet<NodeId>) -> bool {
+    let map = cluster.list_serving_processes()[0].get_node().get_cluster_map().expect("the node is serving");
+    let count_nodes = |voters: &[NodeId]| voters.iter().filter(|node| nodes.contains(node)).count();
+    map.get_layout() == ClusterLayout::Triples
+        && map.groups.iter().any(|placement| count_nodes(&placement.voters) > 1)
+}
+
 #[derive(Default)]
 struct EjectionMonitor {
     /// The only nodes that may be ejected.
@@ -177,7 +192,8 @@ impl EjectionMonitor {
                 count_path(if *count == 1 { "node ejected" } else { "node ejected again" });
                 verify!(CHECK, *count <= MAX_EJECTION_COUNT, "node {node} was ejected {count} times");
             }
-            let has_excess = nodes.len() > (cluster.settings.node_count as usize / 4).max(1);
+            let has_excess = nodes.len() > (cluster.settings.node_count as usize / 4).max(1)
+                || share_triple(cluster, &nodes);
             self.excess_start_time = has_excess.then(|| self.excess_start_time.unwrap_or_else(Instant::now));
             let excess_duration = self.excess_start_time.map_or(Duration::ZERO, |time| time.elapsed());
             verify!(CHECK, excess_duration <= MAX_EXCESS_DURATION, "too many nodes are ejected: {nodes:?}");

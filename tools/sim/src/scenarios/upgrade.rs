@@ -78,7 +78,7 @@ fn get_target_version(cluster: &Cluster) -> ClusterVersion {
     get_next_version(cluster.settings.node.tuning.supported_versions)
 }
 
-async fn upgrade_under_faults(cluster: &Rc<Cluster>) {
+pub(super) async fn upgrade_under_faults(cluster: &Rc<Cluster>) {
     start_random_workloads(cluster);
     cluster.spawn_fault(inject_random_faults(cluster.clone()));
     cluster.spawn_fault(change_releases_randomly(cluster.clone()));
