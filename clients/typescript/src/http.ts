@@ -16,7 +16,7 @@ export interface HttpOptions {
   method: string;
   headers: Record<string, string>;
   body: Uint8Array<ArrayBuffer> | null;
-  cache?: RequestCache;
+  cache?: "no-store";
 }
 
 /** `fetch` trims a value, while the modules of Node.js refuse it. Both would report an invalid one as a network error. */

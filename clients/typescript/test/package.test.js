@@ -81,6 +81,9 @@ test("the package compiles and loads with each module system", TEST_OPTIONS, asy
   await compileFiles(["node10.ts"], "--module", "commonjs");
   await compileFiles(["node16.cts", "node16.mts"], "--module", "node16");
   await compileFiles(["bundler.mts"], "--module", "preserve");
+  // A server's project has no DOM types, and may check those of its dependencies.
+  await writeFile(join(directory, "server.ts"), 'export { Client } from "@tailwater/client";');
+  runNode(compiler, "--strict", "--target", "es2022", "--lib", "es2022", "--module", "commonjs", "server.ts");
   // Jest, and Node.js before 20.19, cannot require an ES module.
   const canRequireModules = process.features.require_module;
   const commands = [["node10.js"], ["node16.cjs"], ["node16.mjs"], ["bundler.mjs"]];

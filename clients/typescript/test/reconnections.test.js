@@ -1,10 +1,14 @@
 // What live readers do when their node fails or drains: resume tickets, delays and the choice of the next node.
 
 import assert from "node:assert/strict";
+import { generateKeyPairSync, sign } from "node:crypto";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { test } from "node:test";
+import { Client } from "@tailwater/client";
 import { runInVirtualTime, sleep } from "./ai-sdk/simulation.js";
 import { LIVE_READ_MODES, MockNodes, NODE_URLS, startReader } from "./mock-nodes.js";
-import { TEST_OPTIONS, waitUntil } from "./support.js";
+import { collectText, generateKeys, readNextData, startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
 
 const TICKET_HEADER = "Stream-Resume-Ticket";
 
@@ -196,4 +200,50 @@ test("a client with many readers follows the route map without appends", TEST_OP
     const { route } = await reopenReads(nodes, (read) => read.end());
     return route === "n3";
   });
+});
+
+test("a node verifies no signature for the readers of a killed node", TEST_OPTIONS, async (context) => {
+  const keysPath = join(await generateKeys(context), "token-keys.json");
+  const { publicKey, privateKey } = generateKeyPairSync("ed25519");
+  const { keys } = JSON.parse(await readFile(keysPath));
+  keys.push({ ...publicKey.export({ format: "jwk" }), alg: "EdDSA", kid: "issuer" });
+  await writeFile(keysPath, JSON.stringify({ keys }));
+  const encodePart = (part) => Buffer.from(JSON.stringify(part)).toString("base64url");
+  const createToken = (sub, operations) => {
+    const claims = { sub, exp: Math.ceil(Date.now() / 1000) + 3600, tailwater: [{ prefix: "", operations }] };
+    const input = `${encodePart({ alg: "EdDSA", kid: "issuer" })}.${encodePart(claims)}`;
+    return `${input}.${sign(null, Buffer.from(input), privateKey).toString("base64url")}`;
+  };
+  const { cluster, endpoints } = await startCluster(context, [`auth.keys_file=${keysPath}`]);
+  const token = createToken("backend", ["write", "close", "metrics"]);
+  const getCount = async (name) => {
+    const response = await fetch(`${endpoints[1]}/metrics`, {
+      headers: { Authorization: `Bearer ${token}` },
+    });
+    return Number(new RegExp(`^tailwater_${name}_total (\\d+)`, "m").exec(await response.text())[1]);
+  };
+  const stream = new Client({ endpoints: [endpoints[1]], token }).getStream("chat");
+  await stream.create();
+  const producer = stream.createProducer();
+  await producer.append("one");
+  // Each client starts at the first node.
+  const random = context.mock.method(Math, "random", () => 0);
+  const readers = LIVE_READ_MODES.map((liveReadMode) => {
+    const options = {
+      endpoints: endpoints.slice(0, 2),
+      token: createToken(liveReadMode, ["read"]),
+      liveReadMode,
+    };
+    return new Client(options).getStream("chat").readText();
+  });
+  random.mock.restore();
+  assert.deepEqual(await Promise.all(readers.map(readNextData)), ["one", "one", "one"]);
+  const signatureCount = await getCount("token_signatures");
+  cluster.killNode(0);
+  const texts = Promise.all(readers.map(collectText));
+  await producer.append(" two");
+  await producer.close();
+  assert.deepEqual(await texts, [" two", " two", " two"]);
+  await waitUntil("the tickets are counted", async () => (await getCount("resume_tickets_accepted")) >= 3);
+  assert.equal(await getCount("token_signatures"), signatureCount);
 });
