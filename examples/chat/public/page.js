@@ -29,7 +29,10 @@ const client = new Client({
 const conversation = client.getStream(conversationName);
 const sidebar = new Sidebar(client, userId, conversationName);
 
-/** By turn ID. Each has the `stream` of its response, its `element` and, after its end, its `finalStatus`. */
+/**
+ * By turn ID. Each has the `stream` of its response, its `element` and, after its end, its `finalStatus`. A turn that
+ * precedes another has usually ended, so it `isLoading` instead of open until its first chunk.
+ */
 const turns = new Map();
 /** The message that is not yet in the conversation. A repeated or corrected send keeps its `turnId`. */
 let unsentMessage = JSON.parse(sessionStorage.getItem(conversationName));
@@ -57,7 +60,9 @@ async function fetchSession() {
 }
 
 function listOpenTurns() {
-  return [...turns.values()].filter(({ finalStatus, isStopping }) => !finalStatus && !isStopping);
+  return [...turns.values()].filter(
+    ({ finalStatus, isLoading, isStopping }) => !finalStatus && !isLoading && !isStopping,
+  );
 }
 
 function saveOpenTurn() {
@@ -90,8 +95,9 @@ function updatePage(change = () => {}) {
   change();
   saveOpenTurn();
   const openStatus = isReconnecting ? "Reconnecting…" : "Streaming";
-  for (const { element, finalStatus, isStopping } of turns.values()) {
-    setText(element.querySelector(".status"), finalStatus ?? (isStopping ? "Stopping…" : openStatus));
+  for (const { element, finalStatus, isLoading, isStopping } of turns.values()) {
+    const status = isStopping ? "Stopping…" : isLoading ? "Loading…" : openStatus;
+    setText(element.querySelector(".status"), finalStatus ?? status);
   }
   setText(notice, errorText || (isReconnecting ? "Reconnecting…" : ""));
   input.readOnly = isSending;
@@ -137,7 +143,8 @@ function stopResponse(turn) {
   stream.close("cancelled").then(
     ({ closeReason }) => {
       sessionStorage.removeItem(stream.name);
-      if (closeReason === "completed") errorText = "The answer was complete before Stop arrived.";
+      if (closeReason === "completed" && turn.element === log.lastElementChild)
+        errorText = "The answer was complete before Stop arrived.";
       updatePage();
     },
     (error) => {
@@ -161,7 +168,7 @@ async function followResponse(turn) {
   try {
     for await (const { data, closeReason } of turn.stream.readText()) {
       if (data) turn.isIdle = false;
-      turn.finalStatus = STATUS_LABELS[closeReason];
+      [turn.isLoading, turn.finalStatus] = [false, STATUS_LABELS[closeReason]];
       updatePage(() => data && turn.element.querySelector(".response").append(data));
     }
   } catch (error) {
@@ -178,7 +185,8 @@ function addTurn({ turnId, prompt }, isEarlier = false) {
   if (turns.has(turnId) && !isEarlier) return;
   if (!turns.has(turnId)) {
     const stream = client.getStream(getResponseName(conversationName, turnId));
-    const turn = { turnId, stream, element: template.content.firstElementChild.cloneNode(true) };
+    const isLoading = isEarlier && log.children.length > 0;
+    const turn = { turnId, stream, isLoading, element: template.content.firstElementChild.cloneNode(true) };
     turns.set(turnId, turn);
     if (sessionStorage.getItem(stream.name)) stopResponse(turn);
     void followResponse(turn);

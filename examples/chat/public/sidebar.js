@@ -12,17 +12,21 @@ const [list, readyNotice, template] = ["nav ul", "#ready", "#entry"].map((select
   document.querySelector(selector),
 );
 
-/** `localStorage` has the name of a conversation's ready response, until a page opens that conversation. */
+/** `localStorage` has the name of a conversation's ready response, until a tab shows that conversation. */
 const getReadyKey = (conversationName) => `ready/${conversationName}`;
 
 export class Sidebar {
   /** By stream name. Each has its `element`, and a `controller` that ends its readers. */
   #entries = new Map();
+  /** The conversation in the notice below the log. */
+  #announcedName;
 
   constructor(client, userId, currentName) {
     Object.assign(this, { client, currentName, prefix: getConversationName(userId, "") });
     this.notices = client.getStream(getNoticesName(userId));
     localStorage.removeItem(getReadyKey(currentName));
+    addEventListener("storage", () => this.#updateReadyMarks());
+    document.addEventListener("visibilitychange", () => this.#updateReadyMarks());
   }
 
   async followListing() {
@@ -121,6 +125,13 @@ export class Sidebar {
     element.querySelector(".state").textContent = isReady ? "Ready" : (response?.label ?? "");
   }
 
+  /** Follows the marks that other tabs have set or removed. */
+  #updateReadyMarks() {
+    if (!document.hidden) localStorage.removeItem(getReadyKey(this.currentName));
+    for (const entry of this.#entries.values()) this.#showState(entry);
+    if (!localStorage.getItem(getReadyKey(this.#announcedName))) readyNotice.replaceChildren();
+  }
+
   async #showNotices(notices) {
     if (notices.some(({ conversationName }) => !this.#entries.has(conversationName)))
       await this.refreshList();
@@ -128,6 +139,8 @@ export class Sidebar {
       const entry = this.#entries.get(conversationName);
       if (!entry) continue;
       this.#showState(entry);
+      if (!localStorage.getItem(getReadyKey(conversationName))) continue;
+      this.#announcedName = conversationName;
       const link = document.createElement("a");
       link.href = entry.element.querySelector("a").href;
       link.textContent = entry.element.querySelector(".title").textContent;

@@ -270,6 +270,41 @@ testInBrowsers("chat failures", async (context, { endpoints, server, openPage, p
     assert.ok((await page.$eval("input", ({ offsetWidth }) => offsetWidth)) > 170);
   });
 
+  await testPage("shows a whole title of 30 characters on a phone", async (page) => {
+    await page.setViewport({ width: 390, height: 700 });
+    await sendPrompt(page, "Plan a weekend in Oslo in June");
+    await waitForText(page, "[aria-current] .state", "Answering…");
+    assert.ok(await page.$eval("[aria-current] .title", (title) => title.scrollWidth <= title.clientWidth));
+    await completeResponse(page);
+  });
+
+  await testPage("stops only the last turn while the responses are loading", async (page) => {
+    await startResponse(page);
+    await completeResponse(page);
+    model.releasedCount = 3;
+    await sendPrompt(page, "Second");
+    await waitUntil("the second response starts", async () => (await getTexts(page, ".response"))[1]);
+    await page.evaluateOnNewDocument(() => {
+      const [{ fetch }, gate] = [window, Promise.withResolvers()];
+      window.releaseReads = gate.resolve;
+      window.fetch = async (url, request) => {
+        if (`${url}`.includes("/v1/read")) await gate.promise;
+        return fetch(url, request);
+      };
+    });
+    await page.reload();
+    await waitUntil("both turns are shown", async () => (await getTexts(page, ".prompt")).length === 2);
+    assert.equal((await getTexts(page, ".status"))[0], "Loading…");
+    await clickButton(page, "#stop");
+    await waitUntil("the model stops", () => !model.isGenerating);
+    await page.evaluate(() => window.releaseReads());
+    await waitUntil(
+      "both turns have ended",
+      async () => `${await getTexts(page, ".status")}` === "Completed,Stopped",
+    );
+    assert.ok(!(await getTexts(page, "#notice"))[0].includes("complete"));
+  });
+
   await testPage("follows the end of the log after a rotation", async (page) => {
     await page.setViewport({ width: 300, height: 700 });
     await startResponse(page);

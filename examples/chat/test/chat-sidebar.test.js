@@ -128,6 +128,14 @@ async function testSidebar(context, { cluster, endpoints, server, origin, openPa
     await stopNotifier();
   });
 
+  await context.test("removes a Ready mark when another tab opens its conversation", async () => {
+    const otherPage = await openPage(`${origin}/c/other-2`);
+    await waitForStates("Ready", 17);
+    assert.deepEqual(await getTexts(page, "#ready"), [""]);
+    await otherPage.close();
+    await page.bringToFront();
+  });
+
   await context.test("the notifier skips a notice for a closed stream", async (subtest) => {
     await client.getStream(getNoticesName("closed")).create({ contentType: "application/json" });
     await client.getStream(getNoticesName("closed")).close();
