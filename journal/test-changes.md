@@ -1355,6 +1355,8 @@ The simulator's checks, the fault harness, the promise check and the load genera
 | The harness's `run_with_other_prefix` removes the file `last-address` as well as `object-store` | The node must know no earlier address, like a replacement. With that file, it would wait for the store and exercise nothing |
 | `serve_remaining_tails_while_stopping_node_ends_others` sends `connection: close` | It sees a response's end by that of its connection, which a draining node now keeps open |
 | `start_slowly_before_a_distant_deadline` became `keep_the_lowest_rate_before_a_distant_deadline` | The first 3 s of a drain no longer differ, because no leaderships move in them |
+| `deliver_live_stream_while_the_store_withholds_a_cold_one` waits until all replicas have trimmed the cold stream | In 5 of 20 runs a follower still had its bytes, and delivered them during the outage. The assertions are the same |
+| `return_original_offset_for_retry_after_tiering` restarts the nodes before it expects a 503 in an outage | The receipt cache answers those retries. The test now also checks that, for all 300 offsets |
 | Five tests read the text of `cluster status` without expecting exit code 0 | It now fails while groups are unavailable, which `fail_with_cause_beside_stopped_nodes` checks |
 | Six Python tests and the driver of `tests/producers` close their client with `timeout_seconds=0`, and four of the tests expect `values_not_stored` | They relied on `close` to abandon stalled values, for which it now waits |
 | `test_read_excludes_value_of_cancelled_task_group_body`, an expected failure, became `test_refuse_continuation_beside_producer_that_misses_its_cancellation` | It required the opposite of `test_read_beside_stalled_running_producer` for the same calls. The new test checks that the value is not stored twice, after four kinds of cancellation |

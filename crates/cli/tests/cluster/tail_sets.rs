@@ -8,7 +8,7 @@ use tailwater_client::{
 };
 use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
 
-use crate::support::PROGRAM;
+use crate::support::{PROGRAM, wait_until_tiered};
 
 type Contents = BTreeMap<StreamName, Vec<u8>>;
 
@@ -47,7 +47,7 @@ async fn append_and_read(
         };
         received.entry(name).or_default().extend(&page.data);
     }
-    assert!(received == expected, "the tails have delivered other bytes");
+    assert!(received == expected, "the tails of {:?} have delivered other bytes", received.keys());
 }
 
 #[test]
@@ -94,6 +94,8 @@ fn deliver_live_stream_while_the_store_withholds_a_cold_one() {
             tailwater_testkit::fetch_json::<serde_json::Value>(cluster.get_node_url(0), "/v1/inspect/cold");
         description.is_some_and(|description| description["hot_range"]["start"] == history.len())
     });
+    // That description is the leader's, and any replica may serve the tail.
+    wait_until_tiered(&cluster, &[0, 1, 2]);
     cluster.set_store_faults(r#"{"outage":true}"#);
     runtime.block_on(async {
         let mut tails = client.open_tails();

@@ -131,12 +131,20 @@ fn queue_cold_reads_that_exceed_their_budget() {
 
 #[test]
 fn return_original_offset_for_retry_after_tiering() {
-    let cluster = start_cluster(build_tiering_options());
+    let mut cluster = start_cluster(build_tiering_options());
     let mut stream = RecordedStream::create(&cluster, 0, "chat");
     for node_index in 0..3 {
         (1..=100).for_each(|byte_count| stream.append_generated_bytes(node_index, byte_count));
         wait_until_tiered(&cluster, ALL_NODES);
     }
+    cluster.set_store_faults(OUTAGE);
+    stream.assert_retries_deduplicated(1);
+    cluster.set_store_faults(NO_FAULTS);
+
+    // A restart empties the receipt caches.
+    cluster.kill_all_nodes();
+    (0..3).for_each(|index| cluster.restart_node(index));
+    cluster.wait_until_ready();
     cluster.set_store_faults(OUTAGE);
     assert_problem(&stream.resend_append(1, 0), 503, "storage_unavailable");
     cluster.set_store_faults(NO_FAULTS);
