@@ -1,7 +1,7 @@
 //! Verifies a waiting tail's token early once its stream has new bytes. See `journal/reader-admission.md`.
 //!
-//! Only a token that may read the stream gets an early answer. Any other one keeps its position in the ordinary queue and
-//! is not cached, so its sender learns nothing about the stream.
+//! It serves the readers without a resume ticket. Only a token that may read the stream gets an early answer. Any
+//! other one keeps its position in the ordinary queue and is not cached, so its sender learns nothing about the stream.
 
 use std::cell::{Cell, RefCell};
 use std::future::ready;
@@ -35,6 +35,25 @@ const DENIAL_RETENTION: Duration = Duration::from_secs(10);
 pub(super) struct TailPosition {
     pub name: StreamName,
     pub start: ReadStart,
+}
+
+/// A connection's classes take turns, so that thousands of idle tails in one of them delay no reader in another.
+enum WatchClass {
+    /// The reader has no offset, so it cannot have a resume ticket yet, and its user probably waits.
+    NewReader,
+    ResumingReader,
+    /// An earlier watch of the request has been lost.
+    Repeated,
+}
+
+impl WatchClass {
+    fn select(token: &NewToken, position: &TailPosition) -> Self {
+        match (token.watch_time.get(), position.start) {
+            (Some(_), _) => Self::Repeated,
+            (None, ReadStart::Beginning | ReadStart::Tail) => Self::NewReader,
+            (None, ReadStart::At(_) | ReadStart::Pinned(_)) => Self::ResumingReader,
+        }
+    }
 }
 
 /// The recent valid tokens minus the invalid ones, in the ordinary order. A watch needs a surplus on its connection,
@@ -124,8 +143,7 @@ impl StreamService {
             {
                 continue;
             }
-            // Leadership moves end thousands of watches. Those must not delay the first one of a reader that has just moved.
-            let client_id = ClientId(token.connection_id.0 ^ u64::from(token.watch_time.get().is_some()));
+            let client_id = ClientId(token.connection_id.0 ^ WatchClass::select(token, position) as u64);
             let turn = priority.watch_turn.acquire_permit(client_id).await?;
             while !self.router.can_watch_stream() {
                 sleep(TICK_INTERVAL).await;

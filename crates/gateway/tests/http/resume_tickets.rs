@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use serde_json::json;
 use tailwater_access::{KeySet, SharedKeys, TokenIssuer, rotate_keys};
 use tailwater_gateway::GatewayConfig;
@@ -159,5 +160,30 @@ fn resume_event_source_with_the_ticket_in_its_last_event_id() {
             assert_eq!((resumed_ids.len(), &resumed_ids[0]), (2, &plain_ids[1]));
             assert_eq!(get_counts(&server), expected_counts);
         }
+    });
+}
+
+#[test]
+fn open_a_tail_with_a_ticket_before_the_waiting_tails_of_its_connection() {
+    const WAITING_TAIL_COUNT: u64 = 1500;
+    run_ticket_test(async |server, mut key_file| {
+        let build_tail_target =
+            |key_file: &KeyFile| build_target(&key_file.issuer, "reader") + "&offset=1&live=sse";
+        let (proxy, target) = (server.create_http2_client().await, build_tail_target(&key_file));
+        let ticket = proxy.send_get(&target).await.get_header(TICKET_HEADER).unwrap().to_owned();
+        key_file.rotate_secret(1);
+        let waiting_targets: Vec<_> = (0..WAITING_TAIL_COUNT).map(|_| build_tail_target(&key_file)).collect();
+        let open_with_ticket = async {
+            while server.gateway.get_metrics().requests.get_value() < WAITING_TAIL_COUNT {
+                tokio::task::yield_now().await;
+            }
+            assert_eq!(proxy.send("GET", &target, &[(TICKET_HEADER, &ticket)], "").await.get_status(), 200);
+            get_counts(&server)[0]
+        };
+        let (_, signature_count) = tokio::join!(
+            join_all(waiting_targets.iter().map(|target| proxy.send_get(target))),
+            open_with_ticket
+        );
+        assert!(signature_count < WAITING_TAIL_COUNT / 2, "{signature_count} signatures came first");
     });
 }

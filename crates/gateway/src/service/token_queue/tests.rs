@@ -81,7 +81,17 @@ impl TestGateway {
     }
 
     fn queue_client_tail(&self, client: &Client, token: &str, name: &str) -> VerificationResult {
-        let position = TailPosition { name: StreamName::parse(name).unwrap(), start: ReadStart::Beginning };
+        self.queue_tail_at(client, token, name, ReadStart::Beginning)
+    }
+
+    fn queue_tail_at(
+        &self,
+        client: &Client,
+        token: &str,
+        name: &str,
+        start: ReadStart,
+    ) -> VerificationResult {
+        let position = TailPosition { name: StreamName::parse(name).unwrap(), start };
         let mut verification =
             self.dispatcher.queue_token(token.as_bytes(), client, TokenUse::Tail, 0).unwrap();
         verification.watch_tails(vec![position]);
@@ -155,6 +165,23 @@ async fn verify_a_waiting_token_once_its_stream_has_bytes() {
         let push = Message::Push { workers: WorkerSet(1), group: GROUP, stream_id: StreamId(1), event };
         gateway.dispatcher.service.router.receive_message(NODE, push, Duration::ZERO);
         timeout(SECOND / 10, idle_tail).await.unwrap().0.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_for_a_new_reader_before_the_resuming_tails_of_its_connection() {
+    const IDLE_TAIL_COUNT: usize = 3000;
+    run_test(async |gateway| {
+        let (_turn, proxy) = (gateway.block_ordinary_queue().await, gateway.create_client());
+        let (token, start) =
+            (sign_token(&gateway.issuer, "idle"), ReadStart::At(OffsetToken::parse("0").unwrap()));
+        let _idle_tails =
+            [(); IDLE_TAIL_COUNT].map(|()| gateway.queue_tail_at(&proxy, &token, "idle", start));
+        gateway.queue_client_tail(&proxy, &sign_token(&gateway.issuer, "active"), "active").await.0.unwrap();
+        let read_index =
+            gateway.read_names.borrow().iter().position(|name| name.as_str() == "active").unwrap();
+        assert!(read_index < IDLE_TAIL_COUNT / 3, "{read_index} watches came first");
     })
     .await;
 }
