@@ -113,7 +113,6 @@ pub struct ReadQuery {
     pub requests_base64: bool,
     /// Whether the response may end before the tail. With `live: false`, the official clients read only one.
     pub is_paged: bool,
-    pub is_idle: bool,
     /// The reader's choice of the interval between SSE comment lines, or of a long-poll's longest wait.
     pub heartbeat_seconds: Option<u8>,
     pub conditions: ConditionalHeaders,
@@ -409,7 +408,6 @@ impl ReadQuery {
             cursor: cursor.and_then(|cursor| cursor.parse().ok()),
             requests_base64,
             is_paged,
-            is_idle: parse_flag(head.query, "idle")?,
             conditions: head.headers.conditions.clone(),
             heartbeat_seconds: heartbeat.as_deref().map(parse_heartbeat).transpose()?,
             token: TokenValidity::default(),

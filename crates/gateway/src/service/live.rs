@@ -100,11 +100,6 @@ impl StreamService {
         deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        static COST: std::sync::LazyLock<Option<u64>> = std::sync::LazyLock::new(|| std::env::var("P_GATE").ok()?.parse().ok());
-        if let Some(cost) = COST.filter(|_| query.is_idle) {
-            let _turn = self.idle_turn.lock().await;
-            self.worker.scheduler.charge_turn(crate::scheduler::WorkClass::Watch, Duration::from_micros(cost)).await;
-        }
         let mut tail = start_read(client, self.open_tail(query, deadline, client)).await?;
         let info = tail.get_info();
         let media_type = MediaType::parse(&info.content_type);

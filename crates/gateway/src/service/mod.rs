@@ -86,7 +86,6 @@ pub struct StreamService {
     /// Indexed by whether a copy waits for the object store.
     copy_limiters: [fork::CopyLimiter; 2],
     fork_locks: fork::ForkLocks,
-    idle_turn: tokio::sync::Mutex<()>,
     route_map_cache: routes::RouteMapCache,
     slow_log: timing::SlowLog,
     retries: retry_schedule::RetrySchedule,
@@ -116,7 +115,6 @@ impl StreamService {
             compression_share: compression_share::CompressionShare::new(),
             copy_limiters: Default::default(),
             fork_locks: Default::default(),
-            idle_turn: Default::default(),
             route_map_cache: Default::default(),
             slow_log: Default::default(),
             retries: Default::default(),

@@ -186,8 +186,7 @@ impl StreamService {
     ) -> Result<Rc<Grant>, Problem> {
         let TokenQueues { tails: queue, tail_timeouts, .. } = &self.token_queues;
         let verify_early = async {
-            static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("P_NO_WATCH").is_ok());
-            let positions = positions.await.ok().filter(|_| !*OFF)?;
+            let positions = positions.await.ok()?;
             let byte_count =
                 positions.iter().map(|position| WATCH_BYTES + position.name.as_str().len()).sum();
             let _reservation = queue.budget.try_reserve_bytes(Some(token.connection_id), byte_count).ok()?;

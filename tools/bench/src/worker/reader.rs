@@ -281,9 +281,6 @@ impl Worker<'_> {
         };
         write_query_value(path, "?offset=", &reader.cursor.offset);
         path.extend_from_slice(live_query.as_bytes());
-        if self.now >= reader.last_bytes_time + IDLE_TAIL_TIME {
-            path.extend_from_slice(b"&idle=true");
-        }
         if !reader.cursor.cache_cursor.is_empty() && !live_query.is_empty() {
             write_query_value(path, "&cursor=", &reader.cursor.cache_cursor);
         }
