@@ -165,6 +165,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Load generator](load-generator.md) | An HTTP client that costs less than the server |
 | [Object-store server](object-server.md) | The S3 server for development and fault tests |
 | [Simulator](simulator.md) | Its design, and which check catches which planted bug |
+| [Checking reads at replicas](replica-read-models.md) | The models, the simulator's invariants, and the wrong variants that each refutes |
 | [Bugs](bugs) | One file for each bug: its finder, symptom, cause, fix, cost and test |
 | [Cost of the fixes](cost-of-fixes.md) | Latency before and after those fixes |
 | [Bugs found by simulation](bugs-found-by-simulation.md) | Symptoms, causes and fixes |

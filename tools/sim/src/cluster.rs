@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tailwater_node::ReplicationOptions;
 use tailwater_tiering::RestoreOptions;
 use tailwater_types::{NodeId, PartitionDelimiter, Partitioning};
 use tokio::task::{JoinSet, spawn_local};
@@ -139,13 +140,15 @@ impl Cluster {
         let (node, Settings { group_count, replica_count, .. }) =
             (initial_voter.get_node().clone(), &cluster.settings);
         let delimiter = PartitionDelimiter::DEFAULT_TEXT.parse().ok();
-        let (partitioning, replica_count) =
-            (Partitioning { group_count: *group_count, delimiter }, Some(*replica_count));
+        let partitioning = Partitioning { group_count: *group_count, delimiter };
+        let newest_version = cluster.settings.node.tuning.supported_versions.newest;
+        let layout = cluster.settings.layout.filter(|layout| layout.get_required_version() <= newest_version);
+        let replication = ReplicationOptions { replica_count: Some(*replica_count), layout };
         let result = initial_voter
             .run(async move {
                 match restore_options {
-                    Some(options) => node.restore_cluster(options, replica_count).await.map(drop),
-                    None => node.initialize_cluster(partitioning, replica_count).await.map(drop),
+                    Some(options) => node.restore_cluster(options, replication).await.map(drop),
+                    None => node.initialize_cluster(partitioning, replication).await.map(drop),
                 }
             })
             .await;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tailwater_node::{Budgets, NodeConfig, Tuning};
+use tailwater_node::{Budgets, ClusterLayout, NodeConfig, Tuning};
 use tailwater_tiering::LifecycleConfig;
 use tailwater_types::{GroupId, NodeId, StreamName};
 
@@ -32,6 +32,8 @@ pub(crate) struct Settings {
     pub node_count: u32,
     pub replica_count: u8,
     pub group_count: u32,
+    /// It is ignored if the first release lacks it.
+    pub layout: Option<ClusterLayout>,
     /// Each process run draws its worker count from one to this, and how many of those workers own groups.
     pub max_worker_count: usize,
     /// The settings of every node, apart from its identity and workers.
@@ -89,6 +91,7 @@ impl Settings {
             node_count: 3,
             replica_count: 3,
             group_count: 16,
+            layout: None,
             max_worker_count: 2,
             node,
             stream_count: 32,
@@ -116,6 +119,7 @@ impl Settings {
             node_count: u32::from(replica_count) + draw_option(&[0, 0, 0, 0, 1, 2]),
             replica_count,
             group_count: draw_option(&[1, 1, 2, 3, 4, 7]),
+            layout: Some(draw_option(&[ClusterLayout::Cells, ClusterLayout::Triples])),
             max_worker_count: draw_option(&[1, 1, 2, 3]),
             node: draw_node_config(max_record_bytes),
             stream_count: draw_magnitude(1, 12) as usize,

@@ -195,11 +195,10 @@ async fn verify_fault(cluster: &Rc<Cluster>, streams: &[TailedStream]) {
     let filler_stream = cluster.add_stream(Expiry::Retention, false);
     let (has_load, think_time) = (draw_chance(0.5), draw_duration(5, 50));
     let append_continuously = async {
-        while has_load {
+        loop {
             append_record(&client, &filler_stream).await.ok();
             sleep(think_time).await;
         }
-        pending().await
     };
     let inject_fault = async {
         sleep(draw_duration(50, 2000)).await;
@@ -217,7 +216,7 @@ async fn verify_fault(cluster: &Rc<Cluster>, streams: &[TailedStream]) {
     tokio::select! {
         biased;
         () = keep_ttl_streams => {}
-        () = append_continuously => {}
+        () = append_continuously, if has_load => {}
         () = async { inject_fault.await; sleep(SETTLING_TIME).await } => {}
     }
 }
