@@ -123,6 +123,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Route changes](route-changes.md) | Sending the route map as changes |
 | [Stored read cost](stored-read-cost.md) | The CPU time of hot and cold reads, and prefetching for cold scans |
 | [Mass resume](mass-resume.md) | The token queue, TLS tickets, and the shares of tails and gzip |
+| [Resume tickets](resume-tickets.md) | Reconnecting without a signature check, why the watches stay, and a gate for idle readers that did not help |
 | [Pacing reconnections](paced-reconnections.md) | How a stopping or slow node ends its tails, and a failure at full size |
 | [Planned stops](planned-stops.md) | Leading until the tails have left, where they go, and when a cluster has settled |
 | [Admitting reconnecting readers](reader-admission.md) | Verifying the tokens of active readers first, and what an unverified request may cause |
