@@ -223,13 +223,30 @@ fn hold_disk_of_drill_at_other_endpoint_through_store_outage() {
     }
 }
 
-/// Starts node 2 of the original on `drill_disk`, and its other nodes 4 s later.
+/// Runs a drill between two calls of `swap_address`. Node 2 of the original then starts first, on the drill's disk.
 async fn assert_disk_of_drill_is_held(
-    launcher: &mut Launcher,
-    machines: &[Machine; 3],
-    drill_disk: &Machine,
+    mut launcher: Launcher,
+    (machines, processes): ([Machine; 3], Vec<Process>),
+    is_outage_in_drill: bool,
+    mut swap_address: impl FnMut(&mut Launcher),
 ) {
-    let _process = launcher.start_node(2, &snapshot_to_new_machine(drill_disk)).unwrap();
+    let (snapshots, bucket) = (snapshot_machines(&machines), launcher.object_store.fork());
+    let drill_stores = [1, 2, 3].map(|id| connect_store(&mut launcher, id, bucket.clone()));
+    drill_stores[1].state.lock().is_down = is_outage_in_drill;
+    let network = launcher.switch_to_new_network();
+    swap_address(&mut launcher);
+    let drill = launcher.start_nodes(&snapshots);
+    sleep(Duration::from_secs(4)).await;
+    drill_stores[1].state.lock().is_down = false;
+    sleep(Duration::from_secs(15)).await;
+    drop(drill);
+    swap_address(&mut launcher);
+    launcher.network = network;
+    launcher.node_stores.clear();
+    create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+    drop(processes);
+
+    let _process = launcher.start_node(2, &snapshot_to_new_machine(&snapshots[1])).unwrap();
     sleep(Duration::from_secs(4)).await;
     let processes = [1, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
     sleep(Duration::from_secs(20)).await;
@@ -240,19 +257,10 @@ async fn assert_disk_of_drill_is_held(
 fn hold_disk_of_drill_at_other_ambient_endpoint() {
     run_test(async |mut launcher| {
         launcher.ambient_endpoint = Some("http://original");
-        let (machines, processes) = create_tiered_cluster(&mut launcher).await;
-        let (snapshots, bucket) = (snapshot_machines(&machines), Arc::new(launcher.object_store.fork()));
-        launcher.node_stores.extend([1, 2, 3].map(|id| (id, bucket.clone() as _)));
-        let network = launcher.switch_to_new_network();
-        let original_endpoint = launcher.ambient_endpoint.replace("http://drill");
-        let drill = launcher.start_nodes(&snapshots);
-        sleep(Duration::from_secs(15)).await;
-        drop(drill);
-        (launcher.network, launcher.ambient_endpoint) = (network, original_endpoint);
-        launcher.node_stores.clear();
-        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
-        drop(processes);
-        assert_disk_of_drill_is_held(&mut launcher, &machines, &snapshots[1]).await;
+        let (cluster, mut endpoint) = (create_tiered_cluster(&mut launcher).await, Some("http://drill"));
+        let swap_address =
+            |launcher: &mut Launcher| std::mem::swap(&mut launcher.ambient_endpoint, &mut endpoint);
+        assert_disk_of_drill_is_held(launcher, cluster, false, swap_address).await;
     });
 }
 
@@ -263,30 +271,15 @@ fn hold_disk_of_drill_whose_starts_never_reached_the_store() {
         let (mut machines, mut processes) = create_tiered_cluster(&mut launcher).await;
         processes.remove(1);
         machines[1] = Machine::default();
-        let objects = (*launcher.object_store).clone();
-        let store = connect_store(&mut launcher, 2, objects);
+        let store = connect_faulty_store(&mut launcher);
         store.state.lock().is_down = true;
         processes.push(launcher.start_node(2, &machines[1]).unwrap());
         processes[2].wait_for_router().await;
         store.state.lock().is_down = false;
         sleep(Duration::from_secs(45)).await;
-
-        let (snapshots, bucket) = (snapshot_machines(&machines), launcher.object_store.fork());
-        let drill_store = connect_store(&mut launcher, 2, bucket.clone());
-        drill_store.state.lock().is_down = true;
-        launcher.node_stores.extend([1, 3].map(|id| (id, Arc::new(bucket.clone()) as _)));
-        let network = launcher.switch_to_new_network();
-        let original_url = std::mem::replace(&mut launcher.store_url, "s3://drill");
-        let drill = launcher.start_nodes(&snapshots);
-        sleep(Duration::from_secs(4)).await;
-        drill_store.state.lock().is_down = false;
-        sleep(Duration::from_secs(15)).await;
-        drop(drill);
-        (launcher.network, launcher.store_url) = (network, original_url);
-        launcher.node_stores.clear();
-        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
-        drop(processes);
-        assert_disk_of_drill_is_held(&mut launcher, &machines, &snapshots[1]).await;
+        let mut url = "s3://drill";
+        let swap_address = |launcher: &mut Launcher| std::mem::swap(&mut launcher.store_url, &mut url);
+        assert_disk_of_drill_is_held(launcher, (machines, processes), true, swap_address).await;
     });
 }
 
