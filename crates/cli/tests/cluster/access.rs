@@ -1,6 +1,10 @@
 //! Tokens, browser origins and safe defaults.
 
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
 use serde_json::Value;
+use tailwater_access::{Action, Scope, Selector, TokenIssuer};
 use tailwater_testkit::{ClusterOptions, HttpResponse, TestCluster, wait_until};
 
 use crate::support::*;
@@ -22,7 +26,10 @@ struct TokenCluster {
 
 impl TokenCluster {
     fn start() -> Self {
-        let keys = KeyDirectory::generate();
+        Self::start_with_keys(KeyDirectory::generate())
+    }
+
+    fn start_with_keys(keys: KeyDirectory) -> Self {
         let options = keys.build_options(&["auth"]).with_setting("http.cors_origins", APP_ORIGIN.1);
         let options = options
             .with_setting("http.sse_rotation_interval", "0s")
@@ -126,6 +133,59 @@ fn reveal_node_urls_only_to_a_token_that_allows_routes() {
         assert_eq!(response.get_header("stream-preferred-endpoint").is_some(), expects_url);
         assert!(response.get_header("stream-route").is_some());
     }
+}
+
+#[test]
+fn move_the_tails_of_a_killed_node_without_a_signature_check() {
+    let (keys, issuer) =
+        (KeyDirectory::generate(), TokenIssuer::parse(&TokenIssuer::generate_key()).unwrap());
+    keys.add_public_key(issuer.build_public_key());
+    let mut cluster = TokenCluster::start_with_keys(keys);
+    cluster.send_with_token(
+        &cluster.full_token,
+        "POST /v1/stream/chat/1",
+        &[("producer-id", "p"), ("producer-epoch", "0"), ("producer-seq", "0")],
+        "\n",
+    );
+    let [first_url, second_url] = [0, 1].map(|index| cluster.cluster.get_node_url(index).to_owned());
+    let scope = Scope { selector: Selector::Stream("chat/1".into()), actions: vec![Action::Read] };
+    let tails = ["tail", "tail-many"].map(|name| {
+        let mut command = Command::new(PROGRAM);
+        command
+            .args([name, "chat/1", "--endpoint", &format!("{first_url},{second_url}")])
+            .stdout(Stdio::piped());
+        let mut tail =
+            command.env("TAILWATER_TOKEN", issuer.sign_token(name, &scope, u32::MAX.into())).spawn().unwrap();
+        let mut lines = BufReader::new(tail.stdout.take().unwrap()).lines();
+        assert!(lines.next().unwrap().unwrap().contains("first"));
+        (tail, lines)
+    });
+    let authorization = format!("Bearer {}", cluster.full_token);
+    let send_to_second_node = |method: &str, path: &str, headers: Headers<'_>| {
+        send_with_retries(
+            method,
+            &format!("{second_url}{path}"),
+            &[headers, &[("authorization", &authorization)]].concat(),
+            b"",
+        )
+    };
+    let read_counts = || {
+        let text = send_to_second_node("GET", "/metrics", &[]).get_text();
+        ["tailwater_token_signatures_total ", "tailwater_resume_tickets_accepted_total "]
+            .map(|name| text.lines().find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok()).unwrap())
+    };
+    // On a busy machine, a command can have left the first node before that has answered.
+    let [early_signature_count, _] = read_counts();
+    cluster.cluster.kill_node(0);
+    assert_eq!(send_to_second_node("POST", "/v1/stream/chat/1", &[CLOSE]).status, 204);
+    for (mut tail, _lines) in tails {
+        assert!(tail.wait().unwrap().success());
+    }
+    let [signature_count, ticket_count] = read_counts();
+    assert!(
+        signature_count == early_signature_count && signature_count + ticket_count >= 2,
+        "{signature_count} signatures, {ticket_count} tickets"
+    );
 }
 
 #[test]
