@@ -122,7 +122,18 @@ def print_phases(timeline: list[dict[str, Any]], phases: dict[str, range]) -> No
     p99s = [row["delivery"]["p99_ms"] or math.inf for row in timeline]
     normal_seconds = next(iter(phases.values()))
     limit = DEGRADED_FACTOR * statistics.median(p99s[normal_seconds.start : normal_seconds.stop])
-    names = ["acked/s", "p50", "p99", "p99.9", "p99.99", "slowest", "worst p99", "errors", "degraded", "recovered"]
+    names = [
+        "acked/s",
+        "p50",
+        "p99",
+        "p99.9",
+        "p99.99",
+        "slowest",
+        "worst p99",
+        "errors",
+        "degraded",
+        "recovered",
+    ]
     print(f"\n{f'degraded: over {limit:.0f} ms':24}" + "".join(f"{name:>10}" for name in names))
     for name, seconds in phases.items():
         rows, phase_p99s = (values[seconds.start : seconds.stop] for values in (timeline, p99s))

@@ -10,7 +10,8 @@ use crate::group::{Context, Group};
 /// Leadership returns to the preferred node only after it has been healthy this long.
 const PREFERRED_LEADER_UPTIME: Duration = Duration::from_secs(2);
 /// A busy node returns groups over this further time, because the preferred node's caches and heap are cold after its start.
-const SLOW_RETURN_DURATION: Duration = Duration::from_secs(10);
+/// A longer time would prolong the overload of a node whose other peer is slow.
+const SLOW_RETURN_DURATION: Duration = Duration::from_secs(4);
 /// Each group returns to a fit preferred leader within this time.
 pub const MAX_LEADER_RETURN_DELAY: Duration =
     PREFERRED_LEADER_UPTIME.saturating_add(SLOW_RETURN_DURATION).saturating_add(Duration::from_secs(1));

@@ -91,7 +91,7 @@ fn lead_until_tails_have_left_and_route_new_tails_to_replica_with_fewest() {
     let mut cluster = start_cluster(ClusterOptions::default().with_setting("http.shutdown_delay", "0s"));
     let mut stream = RecordedStream::create(&cluster, 0, "chat");
     wait_until_leaders_balanced(&cluster);
-    // The drain ends one response a second.
+    // The drain ends three responses in two seconds.
     for node_index in [0; 16].into_iter().chain([1; 2]) {
         let lines = open_many_tails(cluster.get_node_url(node_index));
         thread::spawn(move || lines.count());

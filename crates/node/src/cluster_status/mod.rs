@@ -178,6 +178,12 @@ pub struct NodeStatus {
     pub is_reachable: bool,
     /// Whether it passes `/readyz`.
     pub is_ready: bool,
+    /// Whether it fails `/readyz` only because it moves its tails before a stop.
+    #[serde(default)]
+    pub is_stopping: bool,
+    /// Whether it fails `/readyz` only because it is slow.
+    #[serde(default)]
+    pub is_slow: bool,
     /// Groups that it leads.
     pub leader_count: usize,
     /// Requests a second to those groups, weighted by size.
@@ -528,6 +534,8 @@ impl StatusCollector {
                 connection_error: results.errors.get(&node).map(ToString::to_string),
                 is_reachable: report.is_some(),
                 is_ready: usage.is_ready,
+                is_stopping: usage.is_draining_tails,
+                is_slow: usage.is_ejected,
                 leader_count: led_groups.clone().count(),
                 leader_load: led_groups.map(|report| u64::from(report.load)).sum(),
                 tail_count: usage.tail_count,

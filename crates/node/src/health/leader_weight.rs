@@ -126,15 +126,12 @@ impl WeightController {
 
     /// Returns the queue delay with which this node compares its own, given those of its busy peers in ascending order.
     ///
-    /// A node of a triple must be slower than both its peers and the cluster. So only one of them sheds groups, and
-    /// none does while they carry the groups of the third.
-    fn find_reference_delay(&self, peer_delays: &[Duration], shards: &[ShardHealth]) -> Option<Duration> {
-        match peer_delays {
-            _ if peer_delays.len() >= MIN_PEER_COUNT => Some(peer_delays[peer_delays.len() / 2]),
-            &[_, slower_delay] if !has_few_followers(shards) => {
-                Some(self.cluster_queue_delay?.max(slower_delay))
-            }
-            _ => None,
+    /// A node of a triple must be slower than its busy peers and the cluster, so only one of them sheds groups. While the
+    /// third is out of service, the other two compare only their lack of CPU time; see [`exclude_follower_delay`].
+    fn find_reference_delay(&self, peer_delays: &[Duration]) -> Option<Duration> {
+        match peer_delays.len() {
+            MIN_PEER_COUNT.. => Some(peer_delays[peer_delays.len() / 2]),
+            _ => Some(self.cluster_queue_delay?.max(*peer_delays.last()?)),
         }
     }
 
@@ -167,7 +164,7 @@ impl WeightController {
             return;
         }
         let peer_delays = list_peer_queue_delays(shards);
-        let reference_delay = self.find_reference_delay(&peer_delays, shards);
+        let reference_delay = self.find_reference_delay(&peer_delays);
         let ratio = window.delay.zip(reference_delay).map_or(1.0, |(delay, reference_delay)| {
             // The node's own minimum is part of the reference, so a distant zone is not slow.
             let reference = MIN_REFERENCE_DELAY.max(delay.min + reference_delay);
@@ -379,11 +376,9 @@ mod tests {
                     ..Default::default()
                 }];
                 controller.set_cluster_queue_delay(Some(Duration::from_millis(6)));
-                controller.update_weight(
-                    exclude_follower_delay(CommitWindow::create(delay_ms, 2), &shards),
-                    &shards,
-                    false,
-                );
+                let queue_delay = Duration::from_secs_f64(delay_ms / 1e3) / QUEUE_DELAYS_PER_COMMIT;
+                let window = CommitWindow { queue_delay, ..CommitWindow::create(delay_ms, 2) };
+                controller.update_weight(exclude_follower_delay(window, &shards), &shards, false);
             }
             controllers.each_ref().map(|controller| controller.capacity.weight)
         };
@@ -408,6 +403,17 @@ mod tests {
             (node > 0 || window_index % 600 < 300).then_some(if load > 1.0 { 24.0 } else { 8.0 })
         });
         assert!(weights.iter().all(|weights| *weights == [32; 3]));
+    }
+
+    #[test]
+    fn keep_slow_node_below_saturation_while_a_peer_is_down() {
+        // Node 0 saturates at its own share, and would otherwise get half as much again.
+        let weights = run_triple(|node, window_index, load| {
+            (node < 2 || window_index < 100).then_some(if node == 0 && load > 1.0 { 60.0 } else { 8.0 })
+        });
+        let slow_count = weights[100..].iter().filter(|weights| weights[0] > 16).count();
+        assert!(slow_count < 1200, "{slow_count} of 5900 windows are slow");
+        assert!(weights.iter().all(|weights| weights[1] == 32));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use super::Tails;
 use crate::config::Millis;
 
 /// Permits for each second. A deadline can require more.
-const MIN_PERMIT_RATE: f64 = 1_000.0;
+const MIN_PERMIT_RATE: f64 = 1_500.0;
 /// The same for rotations, which have no deadline.
 const ROTATION_PERMIT_RATE: f64 = 125.0;
 /// The most unused permits beyond those of one tick, and the most that active readers may overdraw.

@@ -82,8 +82,8 @@ fn end_tails_at_an_even_rate_until_the_deadline() {
 
 #[test]
 fn keep_the_lowest_rate_before_a_distant_deadline() {
-    let counts = Readers::open(Harness::new(), 5_000).count_endings(7);
-    assert!(counts[..4].iter().all(|count| (950..=1_150).contains(count)), "{counts:?}");
+    let counts = Readers::open(Harness::new(), 7_000).count_endings(7);
+    assert!(counts[..4].iter().all(|count| (1_450..=1_650).contains(count)), "{counts:?}");
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn end_few_tails_long_before_the_deadline() {
 #[test]
 fn charge_a_response_for_all_its_tails() {
     let mut readers = Readers { tail_count: 500, ..Readers::open(Harness::new(), 100) };
-    assert_eq!(readers.count_endings(3), [3, 2, 2]);
+    assert_eq!(readers.count_endings(3), [4, 3, 3]);
 }
 
 #[test]

@@ -169,6 +169,8 @@ pub(super) fn format_restore_errors(status: &ClusterStatus) -> Vec<String> {
 fn build_row(node: &NodeStatus) -> [String; 9] {
     let state = match (node.state, node.is_reachable, node.is_ready) {
         (NodeState::Active, false, _) => "unreachable",
+        (NodeState::Active, true, false) if node.is_stopping => "stopping",
+        (NodeState::Active, true, false) if node.is_slow => "slow",
         (NodeState::Active, true, false) => "recovering",
         (NodeState::Active, true, true) => "ready",
         (NodeState::Dead, ..) => "dead",
