@@ -99,7 +99,7 @@ the appends. Quiet machines may show a gain.
 - An active reader that opens during those seconds shares one queue of first reads with the idle ones. In three of four runs with a timeline, one
   second's delivery p99 was 0.5-0.6 s above the acknowledgement p99. With the gate, it was not.
 - Among readers without tickets, a resuming active one still waits for its watch behind idle ones. Only the client knows the difference.
-- An idle stream that wakes just after a failure is up to 3 s late.
+- An idle stream that wakes just after a failure is up to 3 s late, or up to 10 s since the [power loss on 48 machines](restart-at-the-peak.md) lengthened the delay.
 
 ## Rules in detail
 

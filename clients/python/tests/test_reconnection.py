@@ -8,6 +8,7 @@ import subprocess
 import time
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import httpx
@@ -16,6 +17,7 @@ from launcher import fetch_body
 from support import ALL_OPERATIONS, HttpProxy, get_urls, run_cluster, run_program
 
 from tailwater import AsyncClient
+from tailwater._retry import ReaderActivity
 
 pytestmark = pytest.mark.anyio
 OFFSET = "0000000000000001_0000000000000000"
@@ -128,6 +130,15 @@ async def test_delay_only_idle_reader_after_failed_connection(
     async with node.create_client() as client:
         await consume_reader(open_reader(client))
     assert sum(delay >= 3 for delay in delays) == expected_delay_count
+
+
+@pytest.mark.parametrize(("idle_seconds", "expected_seconds"), [(10, 3), (30, 6), (3600, 10)])
+def test_lengthen_delay_with_idle_time(
+    monkeypatch: pytest.MonkeyPatch, idle_seconds: int, expected_seconds: int
+) -> None:
+    monkeypatch.setattr("tailwater._retry.random.uniform", max)
+    monkeypatch.setattr("tailwater._retry.time", SimpleNamespace(monotonic=lambda: idle_seconds))
+    assert ReaderActivity(data_time=0, is_connected=True).take_delay(has_failed=True) == expected_seconds
 
 
 def encode_base64(data: bytes) -> str:

@@ -3,7 +3,13 @@
 import { ResponseError } from "./errors.js";
 
 const MIN_IDLE_TIME_MS = 10_000;
-const MAX_RECONNECTION_DELAY_MS = 3000;
+/**
+ * The longer a stream has been idle, the less likely it is to wake during a delay. The greatest delay is therefore the
+ * idle time divided by this, within the two limits below.
+ */
+const IDLE_TIME_DIVISOR = 5;
+const LOWEST_DELAY_LIMIT_MS = 3000;
+const HIGHEST_DELAY_LIMIT_MS = 10_000;
 
 /** The connection state of one live reader. */
 export class ReadActivity {
@@ -16,10 +22,11 @@ export class ReadActivity {
   /** Readers that share a connection get one delay, and none if any of them is active. */
   static recordFailure(activities: ReadActivity[], error: unknown): void {
     const connected = activities.filter(({ isConnected }) => isConnected);
-    const idleStartTime = performance.now() - MIN_IDLE_TIME_MS;
-    const isIdle = (activity: ReadActivity) => activity.#dataTime <= idleStartTime;
-    const hasDelay = !(error instanceof ResponseError) && connected.every(isIdle);
-    const delayMs = hasDelay ? Math.random() * MAX_RECONNECTION_DELAY_MS : 0;
+    const dataTime = connected.reduce((time, activity) => Math.max(time, activity.#dataTime), -Infinity);
+    const idleTimeMs = performance.now() - dataTime;
+    const hasDelay = !(error instanceof ResponseError) && idleTimeMs >= MIN_IDLE_TIME_MS;
+    const limitMs = Math.max(LOWEST_DELAY_LIMIT_MS, idleTimeMs / IDLE_TIME_DIVISOR);
+    const delayMs = hasDelay ? Math.random() * Math.min(HIGHEST_DELAY_LIMIT_MS, limitMs) : 0;
     for (const activity of connected)
       [activity.isConnected, activity.#reconnectionDelayMs] = [false, delayMs];
   }

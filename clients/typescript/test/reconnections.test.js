@@ -43,6 +43,7 @@ for (const mode of LIVE_READ_MODES) {
     const measureFirstMs = async (options) => (await measureReconnectionMs(mode, options))[0];
     assert.equal(await measureFirstMs({ idleTimeMs: 10_000, endRead: failRead }), 2250);
     assert.equal(await measureFirstMs({ idleTimeMs: 0, endRead: failRead, hasAppend: false }), 2250);
+    assert.equal(await measureFirstMs({ idleTimeMs: 20_000, endRead: failRead }), 3000);
     assert.equal(await measureFirstMs({ idleTimeMs: 9900, endRead: failRead }), 0);
     assert.equal(await measureFirstMs({ idleTimeMs: 10_000, endRead: (read) => read.end() }), 0);
     // The second node is unreachable too.

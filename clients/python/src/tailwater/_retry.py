@@ -21,7 +21,10 @@ MIN_UPLOAD_BYTES_PER_SECOND = 128 * 1024
 MIN_TOKEN_LIFETIME_SECONDS = 1.0
 # A live reader is idle after this time without stream bytes.
 IDLE_READER_SECONDS = 10.0
-MAX_IDLE_READER_DELAY_SECONDS = 3.0
+# The longer a stream has been idle, the less likely it is to wake during a delay. The greatest delay
+# is therefore the idle time divided by IDLE_TIME_DIVISOR, within these seconds.
+IDLE_TIME_DIVISOR = 5
+IDLE_READER_DELAY_LIMITS = (3.0, 10.0)
 
 
 class TokenProviderError(Exception):
@@ -124,8 +127,10 @@ class ReaderActivity:
     def take_delay(self, has_failed: bool) -> float:
         """Call it at the end of each attempt. Returns the seconds to wait in addition to the retry delay."""
         was_connected, self.is_connected = self.is_connected, False
-        if has_failed and was_connected and time.monotonic() - self.data_time >= IDLE_READER_SECONDS:
-            return random.uniform(0, MAX_IDLE_READER_DELAY_SECONDS)
+        idle_seconds = time.monotonic() - self.data_time
+        if has_failed and was_connected and idle_seconds >= IDLE_READER_SECONDS:
+            lowest_limit, highest_limit = IDLE_READER_DELAY_LIMITS
+            return random.uniform(0, min(highest_limit, max(lowest_limit, idle_seconds / IDLE_TIME_DIVISOR)))
         return 0
 
 

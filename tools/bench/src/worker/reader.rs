@@ -23,8 +23,10 @@ const MAX_READ_TIMEOUT: u64 = 30 * SECOND;
 const IDLE_FAILOVER_PROBABILITY: f64 = 0.05;
 /// A tail without bytes for this long is idle, as in the client libraries.
 const IDLE_TAIL_TIME: u64 = 10 * SECOND;
-/// After its connection has failed, an idle tail reconnects at a random time within this interval.
-const IDLE_RECONNECT_INTERVAL: u64 = 3 * SECOND;
+/// After its connection has failed, an idle tail reconnects at a random time within its idle time divided by this,
+/// limited to [`IDLE_RECONNECT_INTERVAL_RANGE`].
+const IDLE_TIME_DIVISOR: u64 = 5;
+const IDLE_RECONNECT_INTERVAL_RANGE: (u64, u64) = (3 * SECOND, 10 * SECOND);
 
 #[derive(Clone, Copy)]
 pub enum Purpose {
@@ -313,7 +315,10 @@ impl Worker<'_> {
         let Reader { purpose, is_connected, last_bytes_time, .. } = self.readers[index];
         let is_live = !matches!(purpose, Purpose::CatchUp { .. });
         if is_live && is_connected && self.now >= last_bytes_time + IDLE_TAIL_TIME {
-            let retry_time = self.now + self.rng.random_range(0..IDLE_RECONNECT_INTERVAL);
+            let (min_interval, max_interval) = IDLE_RECONNECT_INTERVAL_RANGE;
+            let interval =
+                ((self.now - last_bytes_time) / IDLE_TIME_DIVISOR).clamp(min_interval, max_interval);
+            let retry_time = self.now + self.rng.random_range(0..interval);
             self.retry_read_at(index, retry_time);
         } else {
             self.schedule_read_retry(index, None);
