@@ -62,6 +62,7 @@ node. A pause of the follower's own worker counts as 250 ms. No result depends o
   At first that had no limit for all groups together, which with 3,072 groups would have exempted a whole restart. It is now 8 MiB for each shard in 10 s.
 - A forced recovery gives streams new IDs without an event. The loss of leadership used to drop their subscriptions.
 - A node that alone had no path to the object store used to lead nothing, and so read nothing. As a follower it kept cold reads waiting, [which a lifecycle test found](bugs/follower-waits-for-unreachable-store.md).
+- `GET /v1/inspect` listed only the readers at the leader, which a process test found. The leader now asks its followers, and waits up to 500 ms for them.
 - A leader does not know its followers' tails, which a [`PATCH` to a short TTL](ttl-holds.md) must outlast. Always holding for 25 s would delay expiries in clusters without any tail.
   So each request says whether the follower has subscribers, and the leader holds only within 25 s of such a report.
 

@@ -38,7 +38,7 @@ use crate::shard::FlushState;
 use crate::snapshot_fetch::SnapshotFetch;
 use crate::state_check::StateCheck;
 use crate::stored_requests::StoredRequests;
-use crate::subscriptions::{SubscriberCounts, Subscriptions};
+use crate::subscriptions::{PendingReports, SubscriberCounts, Subscriptions};
 use crate::successor::TransferBudget;
 use crate::target::Target;
 use crate::wall_clocks::WallClocks;
@@ -61,6 +61,7 @@ pub(crate) struct Context {
     pub(crate) memory: MemoryPressure,
     pub(crate) proposals: ProposalContext,
     pub(crate) subscriber_counts: SubscriberCounts,
+    pub(crate) pending_reports: PendingReports,
     pub(crate) reservation_slot: ReservationSlot,
     pub(crate) catch_up_budget: CatchUpBudget,
     pub(crate) transfer_budget: TransferBudget,
@@ -96,6 +97,7 @@ impl Context {
             memory: MemoryPressure::default(),
             proposals: ProposalContext::default(),
             subscriber_counts: SubscriberCounts::default(),
+            pending_reports: PendingReports::default(),
             reservation_slot: ReservationSlot::default(),
             catch_up_budget: CatchUpBudget::default(),
             transfer_budget: TransferBudget::default(),

@@ -127,6 +127,13 @@ impl Group {
         let mut new_response = None;
         match &mut message.body {
             RaftBody::StateCheck(message) => return self.handle_state_check(from, *message, context),
+            &mut RaftBody::SubscriberQuery { query_id, stream_id } => {
+                let subscribers = self.subscriptions.list_subscribers(stream_id);
+                return self.notify_member(from, RaftBody::SubscriberList { query_id, subscribers }, context);
+            }
+            RaftBody::SubscriberList { query_id, subscribers } => {
+                return context.add_follower_subscribers(from, *query_id, subscribers);
+            }
             RaftBody::Repaired => return self.handle_peer_repair(from),
             RaftBody::Corrupt { index } => return self.handle_peer_corruption(from, *index, false, context),
             RaftBody::Unreadable { index } => {

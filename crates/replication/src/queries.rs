@@ -355,14 +355,12 @@ impl Shard {
         let reply = match answer {
             // The rows of a former leader may have been replaced or removed before the view was opened.
             _ if group.get_led_term() != ticket.led_term => group.build_not_leader_reply(),
-            Some(mut answer) => {
-                if let Answer::Report(Some(report)) = &mut answer {
-                    (report.group, report.leader) = (group.id, context.config.node_id);
-                    report.voters = group.replica.get_log().get_membership().voters.clone();
-                    report.subscribers = group.subscriptions.list_subscribers(report.info.stream_id);
-                }
-                Reply::Answer(Box::new(answer))
+            Some(Answer::Report(Some(mut report))) => {
+                (report.group, report.leader) = (group.id, context.config.node_id);
+                report.voters = group.replica.get_log().get_membership().voters.clone();
+                return group.complete_report(ticket.requester, report, context);
             }
+            Some(answer) => Reply::Answer(Box::new(answer)),
             None => Reply::Refused(Unavailability::StorageUnavailable),
         };
         context.send_reply(ticket.requester, reply);

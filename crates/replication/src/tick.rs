@@ -57,6 +57,7 @@ impl Shard {
             }
         }
         self.check_subscribers();
+        self.context.send_due_reports();
         self.extend_stored_attempts();
         self.repeat_deferred_lookups();
         self.groups.visit_due(now, |group| {

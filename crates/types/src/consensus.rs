@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use crate::codec::compute_checksum;
-use crate::{GroupId, GroupTime, LogIndex, NodeId, RunId, Term};
+use crate::{GroupId, GroupTime, LogIndex, NodeId, RunId, StreamId, Term};
 
 /// The index of the entry that last verified a replica; zero for a group's initial voters.
 pub type Generation = LogIndex;
@@ -336,6 +336,21 @@ pub enum RaftBody {
     CommitNotice {
         /// The leader's last committed entry.
         committed: LogPosition,
+    },
+    /// Asks a follower for the subscribers of a stream. Its term is always zero. From
+    /// [`crate::ClusterVersion::REPLICA_READS`] on.
+    SubscriberQuery {
+        /// Echoed in the response.
+        query_id: u64,
+        /// The stream.
+        stream_id: StreamId,
+    },
+    /// Answers that query. Its term is always zero.
+    SubscriberList {
+        /// The query's `query_id`.
+        query_id: u64,
+        /// Each subscribed node, with its number of subscribed workers.
+        subscribers: Vec<(NodeId, u32)>,
     },
 }
 

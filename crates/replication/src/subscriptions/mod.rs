@@ -2,6 +2,7 @@
 //!
 //! A replica pushes every event after a subscription, whatever its role, or drops the subscription and says so.
 
+mod reports;
 mod ttl_holds;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use tailwater_types::{
     Entry, GroupId, Message, NodeId, Payload, StreamId, StreamName, TailEvent, WorkerIndex, WorkerSet,
 };
 
+pub(crate) use self::reports::PendingReports;
 pub(crate) use self::ttl_holds::{HoldOutcome, TtlHolds, needs_ttl_hold};
 use crate::Shard;
 use crate::group::{Context, Group};

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tailwater_replication::{FetchedSnapshot, ForcedEpoch, LoadLimits, NodeCondition};
+use tailwater_replication::{FetchedSnapshot, ForcedEpoch, Job, LoadLimits, NodeCondition};
 use tailwater_streams::archive::{ArchiveCommand, ArchiveLookup, ArchiveRun};
 use tailwater_streams::{Command, LogRecord};
 use tailwater_types::*;
@@ -269,6 +269,41 @@ fn drop_subscriptions_when_an_epoch_starts() {
     cluster[2].shard.force_recovery(GROUP, ForcedEpoch { epoch: 1, ..ForcedEpoch::default() });
     cluster.deliver_packets();
     assert_eq!(list_losses(&cluster), [2]);
+}
+
+#[test]
+fn report_the_subscribers_of_all_replicas_that_answer() {
+    let mut cluster = create_subscribed_cluster();
+    let info = cluster.read_replica(1, false).info;
+    for expected_nodes in [&[1, 2, 3][..], &[1, 3]] {
+        let query = Query::Inspect { name: build_name("stream"), producer_limit: 0 };
+        let request_id = cluster.send_request(1, 1, Request::Query(Box::new(query)));
+        let Some(Job::RunQuery { ticket, .. }) = cluster[1].jobs.pop() else {
+            panic!("the query started no job")
+        };
+        let report = StreamReport {
+            info: info.clone(),
+            visibility: Visibility::Visible,
+            last_append_time: UnixMillis::ZERO,
+            origin: None,
+            fork_count: 0,
+            hot_range: Default::default(),
+            cold_range: Default::default(),
+            producers: Vec::new(),
+            group: GROUP,
+            leader: NodeId(1),
+            voters: NodeList::new(),
+            subscribers: Vec::new(),
+        };
+        cluster[1].shard.complete_query(ticket, Some(Answer::Report(Some(report))));
+        cluster.wait_until(|cluster| cluster.find_reply(request_id).is_some());
+        let Some(Reply::Answer(answer)) = cluster.find_reply(request_id) else {
+            panic!("the query has failed")
+        };
+        let Answer::Report(Some(report)) = &**answer else { panic!("expected a report, got {answer:?}") };
+        assert_eq!(report.subscribers, Vec::from_iter(expected_nodes.iter().map(|&id| (NodeId(id), 1))));
+        cluster.isolate_node(2);
+    }
 }
 
 #[test]
