@@ -9,6 +9,9 @@ use crate::config::Millis;
 const PING_INTERVAL: Millis = 200;
 /// A node in use that has sent nothing for this long is treated as failed.
 const SILENCE_TIMEOUT: Millis = 700;
+/// For this long after its failure, a node with attempts is pinged at that interval even while it sends messages. A pong
+/// that takes over 500 ms would otherwise cause the next failure, before any attempt has ended.
+const STEADY_PING_DURATION: Millis = 30_000;
 /// A node that only holds subscriptions is idle once it has sent nothing but pongs for this long.
 const IDLE_DELAY: Millis = 2_000;
 /// All idle nodes together get one ping in this time, so the cost does not grow with the cluster.
@@ -30,6 +33,8 @@ struct Peer {
     run_id: Option<RunId>,
     /// Whether the node has failed and sent nothing since.
     is_suspect: bool,
+    /// [`STEADY_PING_DURATION`] after its last failure.
+    steady_ping_end: Millis,
 }
 
 impl Peer {
@@ -111,7 +116,7 @@ impl Peers {
     pub fn record_failure(&mut self, node: NodeId, now: Millis) {
         let peer = self.peers.entry(node).or_default();
         peer.restart_silence(now);
-        peer.is_suspect = true;
+        (peer.is_suspect, peer.steady_ping_end) = (true, now + STEADY_PING_DURATION);
         peer.run_id = None;
     }
 
@@ -134,11 +139,13 @@ impl Peers {
             let interval = if peer.is_idle(now) { idle_interval } else { PING_INTERVAL };
             let needs_keepalive =
                 peer.subscription_count > 0 && time_since_ping >= KEEPALIVE_INTERVAL.max(interval);
+            let needs_steady_ping =
+                peer.attempt_count > 0 && now < peer.steady_ping_end && time_since_ping >= interval;
             let is_unanswered =
                 peer.unanswered_since.is_some_and(|time| now - time >= SILENCE_TIMEOUT - PING_INTERVAL);
             if silent_time >= SILENCE_TIMEOUT && is_unanswered {
                 check.silent_nodes.push(node);
-            } else if needs_keepalive || silent_time.min(time_since_ping) >= interval {
+            } else if needs_keepalive || needs_steady_ping || silent_time.min(time_since_ping) >= interval {
                 peer.last_ping_time = now;
                 peer.unanswered_since.get_or_insert(now);
                 check.nodes_to_ping.push(node);
@@ -151,6 +158,27 @@ impl Peers {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Each failure ends the node's attempts, and a read at a leader with this delay takes two round trips.
+    #[test]
+    fn stop_suspecting_a_node_whose_pongs_are_late() {
+        const ROUND_TRIP: Millis = 680;
+        let (mut peers, node) = (Peers::default(), NodeId(1));
+        peers.add_attempt(node, 0);
+        let (mut pong_times, mut failure_times) = (Vec::new(), Vec::new());
+        for now in (0..STEADY_PING_DURATION).step_by(20) {
+            if pong_times.contains(&now) {
+                peers.record_message(node, true, now);
+            }
+            let check = peers.check_liveness(NodeId(0), now);
+            pong_times.extend(check.nodes_to_ping.iter().map(|_| now + ROUND_TRIP));
+            for node in check.silent_nodes {
+                peers.record_failure(node, now);
+                failure_times.push(now);
+            }
+        }
+        assert_eq!(failure_times, [SILENCE_TIMEOUT]);
+    }
 
     #[test]
     fn bound_pings_to_idle_nodes_and_still_detect_silence() {
