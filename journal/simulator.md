@@ -168,7 +168,7 @@ The scenario `slow-nodes` slows CPUs, disks and links for up to 100 s. It fails 
 3 s, the only slow node serves or leads after 10 s, or a recovered node never returns. `triples-slow-nodes` also fails if two nodes of a [triple](triples.md) stay ejected.
 
 The scenarios `triples-migration` and `triples-upgrade` migrate to triples under the swarm's faults, beside changes of the nodes or a rolling upgrade with rollbacks. They also fail if the
-request succeeds before the finalization, or a cell that could be divided remains.
+request succeeds before the finalization, or a cell that could be divided remains. `triples-weights` fails if a zone's outage lowers a weight, or a node with slow links keeps its groups.
 
 In the scenario `slow-store`, one client requests several times more history than a slow store delivers. It fails if an append or
 a read of new bytes is delayed, a refusal is late, a second client's reads are mostly refused, or refusals continue after the store has recovered.

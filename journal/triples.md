@@ -13,7 +13,7 @@ That patch could not ship:
 
 ## Design
 
-The code landed in cd103598. Of the rejected options, only the way back was built.
+The code landed in cd103598 and 5c9b7397. Of the rejected options, only the way back was built.
 
 | Question | Choice | Rejected |
 |---|---|---|
@@ -54,6 +54,7 @@ A migration with a new coordinator every 7 s, four restarts and disks that were 
 | Empty nodes before survivors | Three returning nodes formed a new triple: 935 copies instead of 576 |
 | While waiting, allowing every move of a single replica toward the regrouped placement | Two replacements in turn cost 558 copies instead of 384, and each new coordinator found further moves. Now only repairs run |
 | Keeping groups on full disks by the cell with most of their voters | That is no measure of a node's disk: one exceeded its count by 59. The limit is now each node's own count |
+| Quotas that exceed the disks if no cell has space | A regrouping put 206 replicas on a disk for 200. The planner now only repairs then |
 | Trusting the first goal | In 14 of 1,500 seeds, mostly with five replicas, other nodes counted as spares afterwards, and a better cell appeared. The planner now computes a reached goal again |
 
 ## Leader weights and ejection
@@ -74,6 +75,18 @@ Moderate slowness counts with two followers if the cluster has at least five nod
 No node is ejected while a peer in its triple is unready, and of two that eject themselves at once, the lower ID stays out.
 
 In the controllers' test, a node that saturates at half of its share settles below that within 2.5 s, 2.3% of ten minutes are slow, and its peers keep their weights.
+
+In the scenario `triples-weights`, no weight falls while a zone is down or returns, and a node whose links get 10 ms of delay sheds all but at most three of its eight groups.
+Its first version demanded a weight that never rises, and then one that stays at most 8. Both were wrong: a node with fewer than two of these groups commits too little to measure its delay,
+so it raises its weight until it has another group, as in cells. The scenario now counts groups.
+
+**No weight has fallen on real processes yet.** Nine nodes at 1,500 appends/s kept all weights through a zone's crash and restart, but also while one was stopped for 70-87% of the time, in pauses of 8-16 ms.
+Its commit delay was not recorded, so the cause is unknown: the commits may have been too few or too short to count.
+
+## An upgrade on real processes
+
+Nine nodes of release 0.4 under its own checked load upgraded a zone, rolled it back, upgraded all zones, were finalized and migrated, with one node killed during the migration.
+`form-triples` was refused twice before the finalization. No byte was wrong, and release 0.4 then refused the data directory.
 
 ## Limits
 

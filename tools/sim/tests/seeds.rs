@@ -583,6 +583,11 @@ fn eject_at_most_one_node_of_each_triple() {
 }
 
 #[test]
+fn lower_only_the_weight_of_a_slow_node_in_triples() {
+    assert_seeds_pass("triples-weights", 0..2);
+}
+
+#[test]
 fn migrate_to_triples_under_faults() {
     assert_seeds_reach("triples-migration", 0..20, &["triples requested under faults", "node declared dead"]);
     assert_seeds_reach("triples-upgrade", 0..10, &["node rolled back"]);

@@ -174,6 +174,7 @@ pub const SCENARIOS: &[Scenario] = &[
         run: || slow_nodes::run_slow_nodes(ClusterLayout::Triples).boxed_local(),
     },
     Scenario { name: "triples-migration", run: || triples::run_migration().boxed_local() },
+    Scenario { name: "triples-weights", run: || triples::run_leader_weights().boxed_local() },
     Scenario { name: "triples-upgrade", run: || triples::run_upgrade().boxed_local() },
     Scenario { name: "fan-out", run: || fan_out::run_fan_out().boxed_local() },
     Scenario { name: "failed-cold-reads", run: || rare_paths::run_failed_cold_reads().boxed_local() },

@@ -1,23 +1,33 @@
 //! A cluster migrates to triples under all faults of the swarm, beside changes of its nodes or an upgrade from release 0.4.
+//! Its nodes then shed leaderships only if they are slow.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use tailwater_node::{ClusterLayout, MemberChange};
 use tailwater_placement::{ClusterMap, MemberState};
-use tailwater_types::{ClusterVersion, NodeId};
+use tailwater_types::{ClusterVersion, Expiry, LeaderCapacity, NodeId};
 use tokio::time::{Instant, sleep};
 
 use super::upgrade::upgrade_under_faults;
+use crate::client::Client;
 use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
 use crate::faults::{change_membership_randomly, inject_random_faults, request_change};
 use crate::random::{draw_duration, draw_option, draw_range};
 use crate::run_state::{count_path, verify};
 use crate::settings::Settings;
 use crate::signal::wait_until;
-use crate::workloads::start_random_workloads;
+use crate::workloads::{run_appender, start_random_workloads};
 
 const CHECK: &str = "triples";
+/// Each node then commits enough writes to measure their delay.
+const APPENDER_COUNT: usize = 24;
+/// Of a node's eight groups. With fewer than two it has too few commits to know its delay, and raises its weight.
+const MAX_PROBING_GROUP_COUNT: usize = 3;
+const PHASE_DURATION: Duration = Duration::from_secs(10);
+/// It makes a node moderately slow, and not severely.
+const SLOW_LINK_DELAY: Duration = Duration::from_millis(10);
 
 fn draw_settings() -> Settings {
     let replica_count = draw_option(&[3, 3, 3, 5]);
@@ -56,6 +66,71 @@ pub(super) async fn run_upgrade() {
     upgrade_under_faults(&cluster).await;
     migrate_to_triples(&cluster).await;
     cluster.verify_recovery().await;
+}
+
+/// A zone's outage lowers no weight. A node with slow links sheds its groups, and its peers take them.
+pub(super) async fn run_leader_weights() {
+    let settings = Settings {
+        node_count: 6,
+        group_count: 48,
+        stream_count: 200,
+        max_record_bytes: 16,
+        max_think_time: Duration::from_millis(40),
+        ..Settings::create_production_like()
+    };
+    let cluster = Cluster::bootstrap(settings).await;
+    migrate_to_triples(&cluster).await;
+    (0..cluster.settings.stream_count).for_each(|_| drop(cluster.add_stream(Expiry::Retention, false)));
+    (0..APPENDER_COUNT).for_each(|_| cluster.spawn_client(run_appender(Client::new(&cluster))));
+    let (slow_node, stopped_node) = (NodeId(draw_range(1..=6)), NodeId(draw_range(1..=6)));
+    watch_weights(&cluster, None, PHASE_DURATION).await;
+
+    let mut zone = cluster.list_machines();
+    zone.retain(|machine| cluster.settings.get_zone(machine.id) == cluster.settings.get_zone(stopped_node));
+    zone.iter().for_each(|machine| machine.kill_process());
+    let holds: Vec<_> = zone.iter().map(|machine| machine.hold_down()).collect();
+    watch_weights(&cluster, None, PHASE_DURATION).await;
+    drop(holds);
+    // This covers the warm-up of the restarted nodes.
+    watch_weights(&cluster, None, 3 * PHASE_DURATION).await;
+
+    let slowness = cluster.delay_paths(cluster.list_paths(|source, _| source == slow_node), SLOW_LINK_DELAY);
+    let states = watch_weights(&cluster, Some(slow_node), PHASE_DURATION).await;
+    // An ejection would set the lowest weight at once.
+    let is_gradual = states.iter().any(|(weight, _)| (8..LeaderCapacity::MAX_WEIGHT).contains(weight));
+    verify!(CHECK, is_gradual, "the slow node {slow_node} had the weights and groups {states:?}");
+    let states = watch_weights(&cluster, Some(slow_node), 2 * PHASE_DURATION).await;
+    let has_shed = states.iter().all(|&(_, group_count)| group_count <= MAX_PROBING_GROUP_COUNT);
+    verify!(CHECK, has_shed, "the slow node {slow_node} kept the weights and groups {states:?}");
+    drop(slowness);
+    cluster.verify_recovery().await;
+}
+
+/// Returns the successive weights of `slow_node`, with the number of groups that it leads. All other nodes must keep the full weight.
+async fn watch_weights(cluster: &Cluster, slow_node: Option<NodeId>, duration: Duration) -> Vec<(u8, usize)> {
+    let (end_time, mut states) = (Instant::now() + duration, Vec::new());
+    while Instant::now() < end_time {
+        sleep(cluster.settings.sample_interval).await;
+        for process in cluster.list_serving_processes() {
+            let (node, weight) =
+                (process.node_id, process.get_node().get_load_limits().leader_capacity.weight);
+            if Some(node) == slow_node {
+                let groups = process.get_sample().map(|sample| sample.groups.clone()).unwrap_or_default();
+                let led_groups = groups
+                    .iter()
+                    .filter(|status| status.is_available && status.group.0 < cluster.settings.group_count);
+                states.push((weight, led_groups.count()));
+            } else {
+                verify!(
+                    CHECK,
+                    weight == LeaderCapacity::MAX_WEIGHT,
+                    "node {node} is not slow, but has the weight {weight}"
+                );
+            }
+        }
+    }
+    states.dedup();
+    states
 }
 
 async fn request_triples_repeatedly(cluster: Rc<Cluster>) {
