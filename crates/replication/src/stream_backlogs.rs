@@ -1,14 +1,15 @@
 //! Refuses the streams with the most bytes that wait for upload, before a node's hot budget is exhausted.
 //!
 //! A leader counts what it has stored under each name, so a deletion resets nothing: deleted bytes also wait for their
-//! upload. The counts are not replicated, and only decide what is proposed. See `journal/hot-budget-shares.md`.
+//! upload. In each term, a count is raised to what the stream's row shows. The counts are not replicated, and only decide
+//! what is proposed. See `journal/hot-budget-shares.md`.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tailwater_raft::has_quorum;
-use tailwater_types::{Fitness, GroupId, Operation, Outcome, SegmentId, SmallBacklogs, StreamCommand};
+use tailwater_types::{Fitness, GroupId, Operation, Outcome, SegmentId, SmallBacklogs, StreamCommand, Term};
 
 use crate::Shard;
 use crate::group::{Context, Group};
@@ -27,13 +28,17 @@ struct Backlog {
     first_segment: u64,
     last_segment: u64,
     group: GroupId,
+    /// The term in which this shard has last counted.
+    term: Term,
+    /// Whether the count may lack bytes of other terms. The stream is then no evidence of small streams.
+    is_lower_bound: bool,
 }
 
 impl Backlog {
     /// Subtracts the segments before `first_uncommitted_segment`, each of which is taken to have an equal part.
     fn remove_uploaded_segments(&mut self, SegmentId(first_uncommitted_segment): SegmentId) {
         if first_uncommitted_segment > self.last_segment {
-            self.byte_count = 0;
+            (self.byte_count, self.is_lower_bound) = (0, false);
         } else if first_uncommitted_segment > self.first_segment {
             let segment_bytes = self.byte_count / (self.last_segment - self.first_segment + 1);
             self.byte_count -= segment_bytes * (first_uncommitted_segment - self.first_segment);
@@ -42,7 +47,7 @@ impl Backlog {
     }
 }
 
-/// The backlogs of the streams in a shard's led groups.
+/// The backlogs of the streams in the groups that a shard leads or has led.
 #[derive(Default)]
 pub(crate) struct StreamBacklogs {
     /// By the hash of the name.
@@ -53,22 +58,30 @@ pub(crate) struct StreamBacklogs {
 }
 
 impl StreamBacklogs {
-    /// `find_segment` returns the first uncommitted segment of a group that the shard leads.
-    fn survey_backlogs(&mut self, find_segment: impl Fn(GroupId) -> Option<SegmentId>) {
+    /// `find_group` returns an open group's first uncommitted segment, and the term in which the shard leads it.
+    fn survey_backlogs(&mut self, find_group: impl Fn(GroupId) -> Option<(SegmentId, Option<Term>)>) {
         self.backlogs.retain(|_, backlog| {
-            find_segment(backlog.group).map(|segment| backlog.remove_uploaded_segments(segment)).is_some()
+            let Some((segment, led_term)) = find_group(backlog.group) else { return false };
+            backlog.remove_uploaded_segments(segment);
+            let is_current = led_term == Some(backlog.term);
+            backlog.is_lower_bound |= !is_current;
+            is_current || backlog.byte_count > 0
         });
-        let mut sizes: Vec<_> = self.backlogs.values().map(|backlog| backlog.byte_count).collect();
+        let complete_backlogs = self.backlogs.values().filter(|backlog| !backlog.is_lower_bound);
+        let mut sizes: Vec<_> = complete_backlogs.map(|backlog| backlog.byte_count).collect();
         let min_bytes = sizes.iter().copied().min().unwrap_or(u64::MAX);
-        if sizes.len() > MAX_STREAM_COUNT {
-            let max_removed_bytes = *sizes.select_nth_unstable_by(MAX_STREAM_COUNT / 2, |a, b| b.cmp(a)).1;
-            self.backlogs.retain(|_, backlog| backlog.byte_count > max_removed_bytes);
-        }
         sizes.retain(|&byte_count| byte_count > 0);
         let index = sizes.len() / LOW_QUANTILE_DIVISOR;
         let low_quantile_bytes =
             if sizes.is_empty() { u64::MAX } else { *sizes.select_nth_unstable(index).1 };
         self.small_backlogs = SmallBacklogs { min_bytes, low_quantile_bytes };
+        if self.backlogs.len() > MAX_STREAM_COUNT {
+            sizes.clear();
+            sizes.extend(self.backlogs.values().map(|backlog| backlog.byte_count));
+            let index = sizes.len() - MAX_STREAM_COUNT / 2 - 1;
+            let max_removed_bytes = *sizes.select_nth_unstable(index).1;
+            self.backlogs.retain(|_, backlog| backlog.byte_count > max_removed_bytes);
+        }
     }
 }
 
@@ -87,17 +100,23 @@ impl Group {
         if matches!(outcome, Outcome::Appended(_) | Outcome::Created(_) | Outcome::Fork(_))
             && let Some((key, byte_count)) = find_charge(command)
         {
-            let header = context.machines.get_header(self.id);
-            let segment = header.open_segment.0;
+            let (header, term) = (context.machines.get_header(self.id), self.replica.get_term());
             let backlog = context.admission.stream_backlogs.backlogs.entry(key).or_default();
             backlog.remove_uploaded_segments(header.first_uncommitted_segment);
-            let first_segment = if backlog.byte_count == 0 { segment } else { backlog.first_segment };
-            *backlog = Backlog {
-                byte_count: backlog.byte_count + byte_count,
-                first_segment,
-                last_segment: segment,
-                group: self.id,
-            };
+            if backlog.byte_count == 0 {
+                backlog.first_segment = header.open_segment.0;
+            }
+            backlog.byte_count += byte_count;
+            if backlog.term != term {
+                let (row_bytes, is_complete) =
+                    context.machines.count_unuploaded_bytes(self.id, &command.name).unwrap_or_default();
+                if row_bytes > backlog.byte_count {
+                    (backlog.byte_count, backlog.first_segment) =
+                        (row_bytes, header.first_uncommitted_segment.0);
+                }
+                (backlog.group, backlog.term, backlog.is_lower_bound) = (self.id, term, !is_complete);
+            }
+            backlog.last_segment = header.open_segment.0;
         }
     }
 
@@ -112,12 +131,15 @@ impl Group {
     /// A follower counts if it can lead groups, whose appends its exhausted budget would stop, or if the quorum needs it.
     #[cold]
     fn is_backlog_refused(&self, command: &StreamCommand, context: &mut Context) -> bool {
-        let Some((key, mut byte_count)) = find_charge(command) else { return false };
+        let Some((key, new_bytes)) = find_charge(command) else { return false };
         let StreamBacklogs { backlogs, small_backlogs, .. } = &mut context.admission.stream_backlogs;
-        if let Some(backlog) = backlogs.get_mut(&key) {
+        let counted_bytes = backlogs.get_mut(&key).map_or(0, |backlog| {
             backlog.remove_uploaded_segments(context.machines.get_header(self.id).first_uncommitted_segment);
-            byte_count += backlog.byte_count;
-        }
+            backlog.byte_count
+        });
+        let (row_bytes, _) =
+            context.machines.count_unuploaded_bytes(self.id, &command.name).unwrap_or_default();
+        let byte_count = counted_bytes.max(row_bytes) + new_bytes;
         let (own_node, health) = (context.config.node_id, &context.health);
         let is_exceeded = |node| {
             let usage =
@@ -147,7 +169,7 @@ impl Shard {
         if is_due || backlogs.backlogs.len() > MAX_STREAM_COUNT {
             backlogs.next_survey_at = is_limiting.then_some(*now + SURVEY_INTERVAL);
             backlogs.survey_backlogs(|id| {
-                self.groups.get(id)?.get_led_term().map(|_| machines.get_header(id).first_uncommitted_segment)
+                Some((machines.find_first_uncommitted_segment(id)?, self.groups.get(id)?.get_led_term()))
             });
         }
     }
@@ -160,7 +182,7 @@ mod tests {
     #[test]
     fn subtract_the_uploaded_segments() {
         let mut backlog =
-            Backlog { byte_count: 1000, first_segment: 10, last_segment: 19, group: GroupId(0) };
+            Backlog { byte_count: 1000, first_segment: 10, last_segment: 19, ..Backlog::default() };
         let byte_counts = [9, 10, 11, 15, 19, 20].map(|segment| {
             backlog.remove_uploaded_segments(SegmentId(segment));
             backlog.byte_count
@@ -169,13 +191,16 @@ mod tests {
     }
 
     #[test]
-    fn keep_the_largest_streams_of_led_groups_in_a_bounded_table() {
+    fn keep_the_largest_streams_of_open_groups_in_a_bounded_table() {
         let mut table = StreamBacklogs::default();
         for (key, byte_count) in (0..80_000).zip(1..) {
             let group = GroupId(u32::from(key % 2 == 0));
-            table.backlogs.insert(key, Backlog { byte_count, first_segment: 0, last_segment: 0, group });
+            table.backlogs.insert(key, Backlog { byte_count, group, ..Backlog::default() });
         }
-        table.survey_backlogs(|group| (group == GroupId(0)).then_some(SegmentId(0)));
+        table
+            .backlogs
+            .insert(u64::MAX, Backlog { byte_count: 1, is_lower_bound: true, ..Backlog::default() });
+        table.survey_backlogs(|group| (group == GroupId(0)).then_some((SegmentId(0), Some(Term::ZERO))));
         assert_eq!(table.small_backlogs, SmallBacklogs { min_bytes: 2, low_quantile_bytes: 10_002 });
         assert!(table.backlogs.len() == MAX_STREAM_COUNT / 2 && table.backlogs.contains_key(&79_999));
     }

@@ -382,6 +382,23 @@ impl StateMachines {
         }
     }
 
+    /// Returns the first segment of `group` that is in no object, if the group is open.
+    pub fn find_first_uncommitted_segment(&self, group: GroupId) -> Option<tailwater_types::SegmentId> {
+        self.find_open_group(group).map(|state| state.header.first_uncommitted_segment)
+    }
+
+    /// Returns the bytes of `name` that its row lists in uncommitted segments, and whether page rows can list no others.
+    /// Returns `None` if the stream does not exist, or its row is not cached.
+    pub fn count_unuploaded_bytes(&self, group: GroupId, name: &StreamName) -> Option<(u64, bool)> {
+        let state = self.find_open_group(group)?;
+        let Row::Stream(Some(stream)) = self.cache.peek_stream_row(state.owner, name)? else { return None };
+        let (extents, end) = (&stream.extents, stream.tail_offset.0);
+        let mut ranges = extents.iter_ranges(end);
+        let first_range = ranges.find(|(segment, _)| *segment >= state.header.first_uncommitted_segment);
+        let start = first_range.map_or(end, |(_, range)| range.start);
+        Some((end - start, start == 0 || start > extents.get_start()))
+    }
+
     /// Returns the applied hold of `name`, if that is a visible stream with a `Stream-TTL` whose row is loaded.
     pub fn find_ttl_hold(&self, group: GroupId, name: &StreamName) -> Option<TtlHold> {
         match self.cache.peek_stream_row(self.find_open_group(group)?.owner, name)? {

@@ -12,6 +12,8 @@ const HALVING_COUNT: u64 = 10;
 const SIMILARITY_FACTOR: u64 = 64;
 /// In the last one of this many parts of the budget, a stream yields to any much smaller one.
 const RESERVE_DIVISOR: u64 = 16;
+/// Replaces [`SIMILARITY_FACTOR`] there. A new leader knows no deleted bytes, so it can grant each stream its limit again.
+const RESERVE_SIMILARITY_FACTOR: u64 = 8;
 
 /// A node's untiered bytes and its budget for them. The default limits nothing.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +43,7 @@ impl HotUsage {
         self.budget_bytes > 0
     }
 
-    /// Returns the backlog up to which a stream may grow beside `others`. It never rises with the usage.
+    /// Returns the backlog up to which a stream may grow beside `others`. It falls as the budget fills.
     pub fn compute_stream_limit(self, others: SmallBacklogs) -> u64 {
         if !self.is_limiting() {
             return u64::MAX;
@@ -52,11 +54,12 @@ impl HotUsage {
         let share_bytes =
             free_bytes >> (half_bytes.saturating_sub(free_bytes) / halving_bytes).min(HALVING_COUNT);
         let is_in_reserve = free_bytes < self.budget_bytes / RESERVE_DIVISOR;
-        let small_bytes = if is_in_reserve { others.min_bytes } else { others.low_quantile_bytes };
-        share_bytes
-            .max(small_bytes.saturating_mul(SIMILARITY_FACTOR))
-            .min(half_bytes)
-            .max(MIN_STREAM_LIMIT_BYTES)
+        let similar_bytes = if is_in_reserve {
+            others.min_bytes.saturating_mul(RESERVE_SIMILARITY_FACTOR)
+        } else {
+            others.low_quantile_bytes.saturating_mul(SIMILARITY_FACTOR)
+        };
+        share_bytes.max(similar_bytes).min(half_bytes).max(MIN_STREAM_LIMIT_BYTES)
     }
 }
 
@@ -80,7 +83,7 @@ mod tests {
 
     #[test]
     fn exempt_similar_streams_but_not_one_with_half_of_the_budget() {
-        assert_eq!([93, 94].map(|percent| compute_limit(percent, 1 << 20, 2 << 20)), [128 << 20, 64 << 20]);
+        assert_eq!([93, 94].map(|percent| compute_limit(percent, 1 << 20, 2 << 20)), [128 << 20, 8 << 20]);
         assert_eq!(compute_limit(51, 1 << 40, 1 << 40), BUDGET_BYTES / 2);
     }
 

@@ -112,3 +112,42 @@ fn give_similar_streams_the_whole_budget_and_keep_its_end_for_a_much_smaller_one
     set_condition(&mut cluster, 1, build_condition(94));
     assert_eq!(cluster.call_node(1, build_append(3, APPEND_BYTES)), REFUSAL);
 }
+
+#[test]
+fn keep_the_backlogs_of_an_earlier_leader() {
+    let mut cluster = create_cluster();
+    cluster.isolate_node(1);
+    let leader = cluster.wait_for_leader(&[2, 3]);
+    set_condition(&mut cluster, leader, build_condition(95));
+    // Alone, this stream is uniform traffic. Its new byte must not make it a small stream, to which others yield.
+    cluster.append_bytes(leader, 1, 1);
+    cluster.advance_time(Duration::from_millis(500));
+    cluster.append_bytes(leader, 2, APPEND_BYTES);
+
+    let mut quiet_append = build_append(0, 1);
+    let Request::Write(command) = &mut quiet_append else { unreachable!() };
+    command.name = build_name("quiet");
+    assert!(is_appended(Some(&cluster.call_node(leader, quiet_append))));
+    cluster.advance_time(Duration::from_millis(500));
+    assert_eq!(cluster.call_node(leader, build_append(3, 1)), REFUSAL);
+}
+
+#[test]
+fn remember_deleted_bytes_after_another_leaders_term() {
+    let mut cluster = create_cluster();
+    assert_eq!(get_outcome(cluster.call_node(1, build_write(Operation::Delete))), Outcome::Deleted);
+    set_condition(&mut cluster, 1, build_condition(95));
+    cluster.isolate_node(1);
+    cluster.wait_for_leader(&[2, 3]);
+    cluster.heal_network();
+    cluster.wait_until(|cluster| cluster.find_leader(&[1]).is_none());
+    cluster.advance_time(Duration::from_secs(1));
+    let leader = cluster.wait_for_leader(&NODES);
+    if leader != 1 {
+        cluster.isolate_node(leader);
+        assert_eq!(cluster.wait_for_leader(&[1, 5 - leader]), 1);
+    }
+    get_outcome(create_stream(&mut cluster, "new", 300));
+    cluster.advance_time(Duration::from_millis(500));
+    assert_eq!(create_stream(&mut cluster, "stream", 1), REFUSAL);
+}
