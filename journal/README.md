@@ -108,6 +108,8 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Proposal permits](proposal-permits.md) | Why no path can exceed the WAL's batch limit |
 | [Query cost](query-cost.md) | Listings that cost what they return, and their cancellation |
 | [Fairness in an overload](overload-fairness.md) | A bounded backlog, a light client beside it, and large appends |
+| [Fairness between writers](writer-fairness.md) | A flood on thousands of connections, and clients that share an address |
+| [Shares of the hot budget](hot-budget-shares.md) | Which streams are refused first in a stall |
 | [Throughput in an overload](overload-throughput.md) | Retries, session tags and held refusals beyond the capacity |
 | [Node health](health.md) | Detecting and ejecting a slow node |
 | [Leader weights](leader-weights.md) | Fewer leaderships for a moderately slow node |

@@ -115,8 +115,8 @@ The [manual](../docs/http-api.md#overload) leaves out these details.
 ### Queues
 
 A leader grants each worker thread of each node a credit of unanswered writes, which shrinks while the leader falls
-behind. Further writes wait at the receiving node, where streams take turns. Low-rate connections, with at most 64 writes
-or batch items in progress, have a queue of their own. While they write, a saturated leader gives up about a tenth of its
+behind. Further writes wait at the receiving node, where [sources](writer-fairness.md) and their streams take turns. Low-rate connections, with at most 64 writes
+or batch items in progress, have a queue of their own unless their source is busy. While they write, a saturated leader gives up about a tenth of its
 throughput to answer them sooner.
 
 A write gets 503 `overloaded` after waiting for 2 s. Once waits exceed 1 s, or request memory is nearly full, the node
