@@ -3,7 +3,7 @@
  * It therefore sends a barrier first, and checks whether the read has missed its first value. See docs/producers.md.
  */
 
-import type { Append } from "./append.js";
+import type { Append, AppendSource } from "./append.js";
 import { buildBarrierRequest } from "./barriers.js";
 import type { Connection } from "./connection.js";
 import { encodeContents } from "./encoding.js";
@@ -34,10 +34,12 @@ export function fenceAfterRead(append: Append): (() => Promise<void>) | undefine
     (other) =>
       other !== source &&
       getStoredName(other.name) === name &&
+      mayShareIncarnation(source, other) &&
       other.connection.transport.endpoints.sharesUrl(endpoints),
   );
   return async () => {
     try {
+      await source.completeBinding();
       await waitForOthers(source.signal);
       await excludeUnreadAppends(append, read.endOffset);
     } catch (error) {
@@ -48,9 +50,12 @@ export function fenceAfterRead(append: Append): (() => Promise<void>) | undefine
   };
 }
 
+function mayShareIncarnation(first: AppendSource, second: AppendSource): boolean {
+  return !first.incarnation || !second.incarnation || first.incarnation.id === second.incarnation.id;
+}
+
 async function excludeUnreadAppends(append: Append, endOffset: string | undefined): Promise<void> {
   const { source } = append;
-  await source.completeBinding();
   // The barrier index of the binding may be below that of the ended process.
   const { incarnation } = await fetchNameState(source.connection, source.name, source.signal, "producer");
   // The append reports the deletion.

@@ -50,7 +50,7 @@ export function addUnreportedFailure(source: AppendSource, error: unknown): void
   startBackgroundTimer(() => logFailure(source), REPORT_DELAY_MS);
 }
 
-/** Returns a function that waits until each selected producer has stored the values that it has now, or has failed. */
+/** Returns a function that waits until each producer has stored its present values, has failed, or is not selected. */
 export function watchSources(
   isSelected: (source: AppendSource) => boolean,
 ): (signal?: AbortSignal) => Promise<void> {
@@ -59,7 +59,7 @@ export function watchSources(
     .map((source) => [source, source.appendCount] as const);
   return async (signal) => {
     for (const [source, appendCount] of targets)
-      while (!source.isAborted() && source.acknowledgedCount < appendCount)
+      while (isSelected(source) && !source.isAborted() && source.acknowledgedCount < appendCount)
         await sleep(POLL_INTERVAL_MS, signal);
   };
 }

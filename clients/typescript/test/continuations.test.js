@@ -85,6 +85,20 @@ test("continuing after a read", TEST_OPTIONS, async (context) => {
     assert.equal(await READS.readText(successor), "one");
   });
 
+  await context.test("a producer does not wait for one of a deleted stream", async () => {
+    const [{ stream }, gate] = [await createStream(), createGate()];
+    const delayAppend = (url, request) =>
+      (request.body ? gate : Promise.resolve()).then(() => fetch(url, request));
+    const oldStream = new Client({ endpoints, fetch: delayAppend }).getStream(stream.name);
+    const oldAppend = oldStream.createProducer().append("old");
+    await oldStream.delete();
+    await stream.create();
+    await READS.readText(stream);
+    await stream.createProducer().append("new");
+    gate.resolve();
+    await assert.rejects(oldAppend, { code: "stream_recreated" });
+  });
+
   await context.test("only a whole message is a duplicate", async () => {
     for (const [body, value, expectedCode] of [
       ["[12,3]", 12, "stale_read"],
