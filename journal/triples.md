@@ -68,7 +68,10 @@ A node's weight falls while its commit delay is 1.4 times that of a reference. W
 | The slower peer alone | A node of normal speed sheds to two lucky peers, and a cluster of three nodes would get weights |
 | **The greater of the slower peer and the cluster's median** | Of two equally slow nodes in one triple, neither sheds. The third could not lead everything anyway |
 
-While a peer is down or unfit there is no reference, so no weight falls. Each busy node sends its queue delay with its report, and the coordinator answers with the median of at least four.
+The first version had no reference while a peer was down, so that no weight could fall. That was wrong: in a zone's power loss on 48 machines, a slow node's weight rose to the maximum,
+it saturated, and the p99 was 4 s. Since f32d330b, the two survivors compare their lack of CPU time, as in cells.
+
+Each busy node sends its queue delay with its report, and the coordinator answers with the median of at least four.
 Without a coordinator, the median expires after ten report intervals, and the weights of triples rise again.
 
 Moderate slowness counts with two followers if the cluster has at least five nodes. It ejects only at the lowest weight, which includes the comparison with the cluster.
@@ -80,7 +83,7 @@ In the scenario `triples-weights`, no weight falls while a zone is down or retur
 Its first version demanded a weight that never rises, and then one that stays at most 8. Both were wrong: a node with fewer than two of these groups commits too little to measure its delay,
 so it raises its weight until it has another group, as in cells. The scenario now counts groups.
 
-**No weight has fallen on real processes yet.** Nine nodes at 1,500 appends/s kept all weights through a zone's crash and restart, but also while one was stopped for 70-87% of the time, in pauses of 8-16 ms.
+**No local run on real processes has lowered a weight.** Nine nodes at 1,500 appends/s kept all weights through a zone's crash and restart, but also while one was stopped for 70-87% of the time, in pauses of 8-16 ms.
 Its commit delay was not recorded, so the cause is unknown: the commits may have been too few or too short to count.
 
 ## An upgrade on real processes
