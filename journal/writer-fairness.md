@@ -56,6 +56,9 @@ Both clients of that test are on loopback without tokens, as they would be behin
 
 Each row but the first is one run. Beside the chat, the flood stored as much as before over HTTP/2, and 24% less over HTTP/1.1.
 
+Counting bytes was measured by itself with appends of 2.5 KB, and both generators on one core. It lowered the chat's p50 from 68-79 to 37-40 ms, but not reliably its p99: that was
+4.1 and 10.4 s before, and 1.0, 1.5, 16 and 27 s after. The second build also had other changes of main. In the two short runs, which were inspected, the chat got one and two 503s.
+
 Alternating runs varied by 30%, so the flood alone was measured on two single nodes at once, which swapped their cores. In 13 pairs, the new version stored 0.62-1.30 times as
 much, with a median of 0.97. Its extra poll of each connection is 1.5-2% of a profile. With 10,000 chat appends/s, the new functions are 0.5% of a profile.
 
@@ -64,4 +67,6 @@ much, with a median of 0.97. Its extra poll of each connection is 1.5-2% of a pr
 - Programs with one subject or address whose connections have the same concurrency share a pool, as before.
 - A source gets one turn for each of its pools, of which it can have eight. A client with many subjects or addresses counts as many.
 - A connection's first write is not scheduled, and a connection that carries several subjects waits in the pool of its last write.
+- Beside a flood of appends of several kilobytes, a few of the other writers' appends still get 503. All writers share one schedule of `Retry-After`, which the flood extends to 7 s. That is the
+  likely cause of the p99 of 16-27 s, and was not confirmed. A schedule for each class is the next thing to try.
 - Writes above 64 KiB, the memory of waiting writes, and a saturated disk are not shared by source.
