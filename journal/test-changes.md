@@ -1360,3 +1360,4 @@ The simulator's checks, the fault harness, the promise check and the load genera
 | Five tests read the text of `cluster status` without expecting exit code 0 | It now fails while groups are unavailable, which `fail_with_cause_beside_stopped_nodes` checks |
 | Six Python tests and the driver of `tests/producers` close their client with `timeout_seconds=0`, and four of the tests expect `values_not_stored` | They relied on `close` to abandon stalled values, for which it now waits |
 | `test_read_excludes_value_of_cancelled_task_group_body`, an expected failure, became `test_refuse_continuation_beside_producer_that_misses_its_cancellation` | It required the opposite of `test_read_beside_stalled_running_producer` for the same calls. The new test checks that the value is not stored twice, after four kinds of cancellation |
+| The upgrade test starts from release 0.4, and checks follower reads and `form-triples` instead of a feed of deleted samples | Feeds are older than the new baseline, and the recorded load still checks one in every step. The check of archived samples, the faults, the seed and the timeouts are the same |

@@ -6,7 +6,7 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 # This build must run in one cluster with that commit's, and roll back to it. See docs/upgrades.md.
-BASELINE_COMMIT=61ca79eabf546717372562c07042fe88d95748b2
+BASELINE_COMMIT=5b9a81a11f0d879f3d67f9672f894f35626c5a73
 
 target_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 program=$target_directory/baseline/tailwater-$BASELINE_COMMIT

@@ -153,6 +153,12 @@ impl Cluster {
         wait_result.with_context(|| format!("the last result is {result:?}"))
     }
 
+    /// Undrains [`Self::drained_node`], if there is one.
+    pub fn undrain_node(&mut self) -> anyhow::Result<()> {
+        let Some(node) = self.drained_node.take() else { return Ok(()) };
+        self.repeat_cluster_command(&["undrain", &self.node_ids[node].to_string()])
+    }
+
     pub fn build_node_command(&self, node: usize) -> Command {
         let seeds: Vec<_> =
             (0..self.nodes.len()).map(|seed| self.get_address(seed, NodePort::PeerProxy)).collect();

@@ -419,9 +419,9 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn toggle_drain(&mut self, node: usize) -> anyhow::Result<()> {
-        if let Some(node) = self.cluster.drained_node.take() {
+        if let Some(node) = self.cluster.drained_node {
             self.history.write_note(format!("undrain node {node}"));
-            self.cluster.repeat_cluster_command(&["undrain", &self.cluster.node_ids[node].to_string()])?;
+            self.cluster.undrain_node()?;
         } else if self.cluster.nodes.len() > usize::from(self.cluster.config.replica_count) {
             self.cluster.wait_until_replicated()?;
             self.cluster.drained_node = Some(node);

@@ -47,6 +47,12 @@ pub struct RunOptions {
     /// Number of nodes
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=15))]
     nodes: u8,
+    /// Number of zones, to which the nodes are assigned in turn [default: no node has a zone]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
+    zones: Option<u8>,
+    /// In the upgrade scenarios, migrates to triples after the finalization. Needs 6, 9, 12 or 15 nodes
+    #[arg(long, requires = "previous_program", conflicts_with = "replicas")]
+    form_triples: bool,
     /// Replicas of each group: 3 or 5
     #[arg(long, default_value_t = 3)]
     replicas: u8,
@@ -71,6 +77,11 @@ pub struct RunOptions {
 
 /// Must be called on the main thread, which outlives and traces the child processes.
 pub fn run_scenario(options: &RunOptions, runtime: &Handle) -> anyhow::Result<()> {
+    ensure!(
+        !options.form_triples || (options.nodes >= 6 && options.nodes.is_multiple_of(3)),
+        "--nodes is {}; --form-triples needs 6, 9, 12 or 15",
+        options.nodes
+    );
     let directory = tempfile::TempDir::with_prefix_in("tailwater-harness-", &options.output_directory)?;
     let history_path = directory.path().join("history.jsonl.zst");
     let run_result = run_cluster(options, directory.path(), &history_path, runtime);
@@ -94,6 +105,8 @@ fn run_cluster(
     let scenario_settings = options.scenario.list_settings().into_iter().map(String::from);
     let program = options.program.clone().unwrap_or(std::env::current_exe()?.with_file_name("tailwater"));
     let first_program = options.previous_program.as_ref().unwrap_or(&program);
+    let build_zone_setting =
+        |node: u8| Some((node.into(), format!("node.zone=zone-{}", node % options.zones?)));
     let config = ClusterConfig {
         node_programs: vec![first_program.clone(); options.nodes.into()],
         program,
@@ -101,7 +114,7 @@ fn run_cluster(
         group_count: options.groups.unwrap_or(options.scenario.get_default_group_count()),
         replica_count: options.replicas,
         settings: scenario_settings.chain(options.settings.clone()).collect(),
-        node_settings: Vec::new(),
+        node_settings: (0..options.nodes).filter_map(build_zone_setting).collect(),
         round_trip: Duration::ZERO,
     };
     let mut cluster = Cluster::start(config, runtime)?;
@@ -157,9 +170,7 @@ fn check_state_checksums(cluster: &mut Cluster) -> anyhow::Result<()> {
 /// Checks what no history shows: recovery without an operator, equal replicas, and memory.
 fn check_final_state(cluster: &mut Cluster) -> anyhow::Result<()> {
     // Only an undrained node shows through `/readyz` that it has recovered.
-    if let Some(node) = cluster.drained_node.take() {
-        cluster.repeat_cluster_command(&["undrain", &cluster.node_ids[node].to_string()])?;
-    }
+    cluster.undrain_node()?;
     cluster.wait_until_replicated()?;
     cluster.check_processes()?;
     check_state_checksums(cluster)?;

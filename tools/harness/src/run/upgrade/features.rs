@@ -1,65 +1,84 @@
-//! Feeds and the row archive, which must work both among mixed releases and after the finalization.
+//! The features of cluster version 10, which only the finalization may enable: reads at followers, and triples.
 
 use anyhow::{Context, ensure};
 use serde_json::Value;
-use tailwater_testkit::{HttpResponse, send_request};
+use tailwater_testkit::fetch_json;
 
-use super::samples::{STREAMS_PER_STEP, SampleStreams, repeat_request};
+use super::samples::SampleStreams;
 use crate::run::cluster::Cluster;
 
-const FEED_PATH: &str = "/v1/feeds/samples";
-const FEED_CONFIG: &[u8] = br#"{"prefix": "samples/", "destination": "sample-events"}"#;
-const PARTITION_PATH: &str = "/v1/stream/sample-events/0";
-const DELETION_COUNT: usize = 8;
+const FOLLOWER_READ_METRIC: &str = "follower_reads_total";
+const UNFINALIZED_REFUSAL: &str = "finalize-upgrade";
 
-/// Archives new streams, reads those that both releases have written, and reports their deletions in a feed.
-pub fn use_features(cluster: &mut Cluster, samples: &mut SampleStreams) -> anyhow::Result<()> {
-    let get_archived_count = |cluster: &Cluster| cluster.sum_metric("tiering_archived_streams_total");
-    let expected_count = get_archived_count(cluster).unwrap_or(0) + STREAMS_PER_STEP as u64;
-    samples.add_streams(cluster)?;
-    cluster.wait_until("the idle streams are archived", |cluster| {
-        get_archived_count(cluster) >= Some(expected_count)
-    })?;
-    samples.check_contents(cluster)?;
-    cluster.wait_until("a read uses the archive", |cluster| {
-        cluster.sum_metric("tiering_archive_gets_total") > Some(0)
-    })?;
-    let response = repeat_request(cluster, 0, ("PUT", FEED_PATH), FEED_CONFIG)?;
-    ensure!(matches!(response.status, 200 | 201), "PUT {FEED_PATH} gives {response:?}");
-    let mut event_count = 0;
-    while event_count < DELETION_COUNT {
-        event_count += usize::from(check_deletion_event(cluster, samples)?);
+/// Reads at every node, and checks that no follower has answered a read and that every node refuses `form-triples`.
+/// `current_nodes` run the current release. The others have neither the metric nor the route.
+pub fn check_features_are_disabled(
+    cluster: &mut Cluster,
+    samples: &SampleStreams,
+    current_nodes: &[usize],
+) -> anyhow::Result<()> {
+    samples.check_latest_contents(cluster)?;
+    for node in 0..cluster.nodes.len() {
+        let result = cluster.run_cluster_command(node, &["form-triples"]);
+        let refusal = result.err().with_context(|| format!("node {node} accepted form-triples"))?.to_string();
+        if current_nodes.contains(&node) {
+            ensure!(
+                refusal.contains(UNFINALIZED_REFUSAL),
+                "node {node} refused form-triples without naming {UNFINALIZED_REFUSAL}: {refusal}"
+            );
+            let read_count = cluster.get_metric(node, FOLLOWER_READ_METRIC);
+            ensure!(
+                read_count == Some(0),
+                "node {node} has {FOLLOWER_READ_METRIC} {read_count:?} before the finalization; expected 0"
+            );
+        }
     }
-    let response = repeat_request(cluster, 0, ("DELETE", FEED_PATH), &[])?;
-    ensure!(matches!(response.status, 204 | 404), "DELETE {FEED_PATH} gives {response:?}");
     Ok(())
 }
 
-/// Deletes one stream. Returns false if the feed's retention, which is only seconds, has trimmed the event.
-fn check_deletion_event(cluster: &mut Cluster, samples: &mut SampleStreams) -> anyhow::Result<bool> {
-    let response = repeat_request(cluster, 0, ("HEAD", PARTITION_PATH), &[])?;
-    let offset =
-        response.get_header("stream-next-offset").with_context(|| format!("HEAD gives {response:?}"))?;
-    let (name, length) = samples.delete_stream(cluster)?;
-    let (url, mut response) = (format!("{}{PARTITION_PATH}?offset={offset}", cluster.get_url(1)), None);
-    cluster.wait_until(&format!("the feed has an event of {name}"), |_| {
-        let is_final = |response: &HttpResponse| response.status < 500 && response.body != b"[]";
-        response = send_request("GET", &url, &[], &[]).ok().filter(is_final);
-        response.is_some()
-    })?;
-    let response = response.expect("the condition holds");
-    if response.status == 410 {
-        return Ok(false);
-    }
-    let events: Value = serde_json::from_slice(&response.body)?;
-    let is_expected = |event: &Value| {
-        let has_length =
-            event["next_offset"].as_str().is_some_and(|text| text.ends_with(&format!("_{length:016}")));
-        event["event"] == "deleted" && event["stream"] == name && has_length
-    };
+/// Waits until the followers on every node have served reads, of the samples or of the recorded load.
+pub fn check_follower_reads(cluster: &mut Cluster, samples: &SampleStreams) -> anyhow::Result<()> {
+    samples.check_latest_contents(cluster)?;
+    cluster.wait_until("followers have answered reads on every undrained node", |cluster| {
+        let mut nodes = (0..cluster.nodes.len()).filter(|&node| cluster.drained_node != Some(node));
+        nodes.all(|node| cluster.get_metric(node, FOLLOWER_READ_METRIC) > Some(0))
+    })
+}
+
+/// Returns each member's number of peers.
+fn list_peer_counts(cluster: &Cluster) -> Option<Vec<usize>> {
+    let routes: Value = fetch_json(&cluster.get_url(0), "/v1/routes")?;
+    Some(
+        routes["nodes"].as_array()?.iter().map(|node| node["peers"].as_array().map_or(0, Vec::len)).collect(),
+    )
+}
+
+/// Fails if no replica would have to move.
+pub fn start_migration_to_triples(cluster: &mut Cluster) -> anyhow::Result<()> {
+    let peer_counts = list_peer_counts(cluster).context("cannot read the routes")?;
     ensure!(
-        matches!(events.as_array().map(Vec::as_slice), Some([event]) if is_expected(event)),
-        "after the deletion of {name} with {length} bytes, the feed has {events}"
+        peer_counts.iter().any(|&count| count > 2),
+        "the nodes have {peer_counts:?} peers before form-triples; expected more than 2"
     );
-    Ok(true)
+    cluster.repeat_cluster_command(&["form-triples"])
+}
+
+/// Waits until every node replicates with exactly two peers.
+pub fn wait_for_triples(cluster: &mut Cluster) -> anyhow::Result<()> {
+    cluster.undrain_node()?;
+    // After a fault that drains or replaces a node, its peers would otherwise wait for 12 repair timeouts.
+    cluster.repeat_cluster_command(&["form-triples"])?;
+    let is_migrated = |cluster: &Cluster| {
+        cluster
+            .get_status(0)
+            .is_some_and(|status| status["layout"] == "triples" && status["groups_to_move"] == 0)
+            && list_peer_counts(cluster) == Some(vec![2; cluster.nodes.len()])
+    };
+    cluster.wait_until("the groups have moved into triples", is_migrated).with_context(|| {
+        format!(
+            "the nodes have {:?} peers, and node 0 reports {:?}",
+            list_peer_counts(cluster),
+            cluster.get_status(0)
+        )
+    })
 }

@@ -58,9 +58,13 @@ pub fn run_upgrade(run: ScenarioRun) -> anyhow::Result<()> {
     }
     (0..node_count).rev().try_for_each(|node| upgrade.switch_node(node, Release::Previous))?;
     upgrade.switch_node(0, Release::Current)?;
-    features::use_features(upgrade.run.injector.cluster, &mut upgrade.samples)?;
+    upgrade.check_archived_samples()?;
     (1..node_count).try_for_each(|node| upgrade.switch_node(node, Release::Current))?;
     upgrade.finalize_upgrade()?;
+    upgrade.check_archived_samples()?;
+    if upgrade.run.options.form_triples {
+        upgrade.migrate_to_triples()?;
+    }
     upgrade.restart_node(0, Release::Current)?;
     upgrade.restart_node(1, Release::Current)?;
     upgrade.check_previous_release_is_refused()?;
@@ -109,6 +113,10 @@ impl UpgradeRun<'_> {
         self.samples.add_streams(self.run.injector.cluster)
     }
 
+    fn check_archived_samples(&mut self) -> anyhow::Result<()> {
+        self.samples.check_archived_contents(self.run.injector.cluster)
+    }
+
     fn restart_node(&mut self, node: usize, release: Release) -> anyhow::Result<()> {
         let (program, is_graceful) = (self.get_program(release), self.is_measuring());
         self.run_step(&format!("node {node} restarts with the {release:?} release"), |run| {
@@ -123,7 +131,7 @@ impl UpgradeRun<'_> {
         check_state_checksums(self.run.injector.cluster)
     }
 
-    /// Restarts `node` with `release`, and checks that the cluster keeps its version.
+    /// Restarts `node` with `release`, and checks that the cluster keeps its version and its features.
     fn switch_node(&mut self, node: usize, release: Release) -> anyhow::Result<()> {
         self.restart_node(node, release)?;
         self.add_samples()?;
@@ -133,7 +141,8 @@ impl UpgradeRun<'_> {
             version == self.previous_version,
             "the cluster has version {version} before the finalization"
         );
-        Ok(())
+        let current_nodes = self.list_nodes(Release::Current);
+        features::check_features_are_disabled(self.run.injector.cluster, &self.samples, &current_nodes)
     }
 
     /// Runs `change` during a measurement, or before random faults.
@@ -220,16 +229,23 @@ impl UpgradeRun<'_> {
     }
 
     fn finalize_upgrade(&mut self) -> anyhow::Result<()> {
-        let (previous_version, mut samples) = (self.previous_version, self.samples.clone());
+        let (previous_version, samples) = (self.previous_version, self.samples.clone());
         self.run_step("finalize-upgrade", |run| {
             run.injector.cluster.repeat_cluster_command(&["finalize-upgrade"])?;
             let version = get_cluster_version(run.injector.cluster)?;
             ensure!(version > previous_version, "--program has no newer cluster version than {version}");
             run.recorder.history.write_note(format!("cluster version {previous_version} is now {version}"));
-            features::use_features(run.injector.cluster, &mut samples)
-        })?;
-        self.samples = samples;
-        Ok(())
+            features::check_follower_reads(run.injector.cluster, &samples)
+        })
+    }
+
+    /// The step's faults hit the moves.
+    fn migrate_to_triples(&mut self) -> anyhow::Result<()> {
+        self.run_step("form-triples", |run| features::start_migration_to_triples(run.injector.cluster))?;
+        features::wait_for_triples(self.run.injector.cluster)?;
+        self.run.recorder.history.write_note("every node has two peers");
+        check_state_checksums(self.run.injector.cluster)?;
+        self.samples.check_contents(self.run.injector.cluster)
     }
 
     /// After a graceful stop and after a crash, the previous executable must exit and change no file.

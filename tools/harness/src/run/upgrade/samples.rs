@@ -6,14 +6,12 @@ use tailwater_testkit::{HttpResponse, fetch_json, send_request};
 
 use crate::run::cluster::Cluster;
 
-pub const STREAMS_PER_STEP: usize = 16;
+const STREAMS_PER_STEP: usize = 16;
 
 /// The streams `samples/0` and so on. The content of each follows from its index.
 #[derive(Clone, Default)]
 pub struct SampleStreams {
-    pub count: usize,
-    /// The streams before this index are deleted.
-    deleted_count: usize,
+    count: usize,
 }
 
 fn build_content(index: usize) -> Vec<u8> {
@@ -21,7 +19,7 @@ fn build_content(index: usize) -> Vec<u8> {
 }
 
 /// Repeats an idempotent request until a node gives a response that is not retryable.
-pub fn repeat_request(
+fn repeat_request(
     cluster: &mut Cluster,
     node: usize,
     (method, path): (&str, &str),
@@ -48,15 +46,6 @@ impl SampleStreams {
         Ok(())
     }
 
-    /// Deletes the oldest stream, and returns its name and length. The previous release has written the first ones.
-    pub fn delete_stream(&mut self, cluster: &mut Cluster) -> anyhow::Result<(String, usize)> {
-        let (index, name) = (self.deleted_count, format!("samples/{}", self.deleted_count));
-        let response = repeat_request(cluster, index, ("DELETE", &format!("/v1/stream/{name}")), &[])?;
-        ensure!(matches!(response.status, 204 | 404), "DELETE {name} gives {response:?}");
-        self.deleted_count += 1;
-        Ok((name, build_content(index).len()))
-    }
-
     pub fn wait_until_uploaded(&self, cluster: &mut Cluster) -> anyhow::Result<()> {
         (0..self.count).try_for_each(|index| {
             let path = format!("/v1/inspect/samples/{index}");
@@ -68,16 +57,38 @@ impl SampleStreams {
     }
 
     pub fn check_contents(&self, cluster: &mut Cluster) -> anyhow::Result<()> {
-        for index in 0..self.count {
+        self.check_contents_from(0, cluster)
+    }
+
+    /// Reads the streams of the last [`Self::add_streams`], at each node in turn.
+    pub fn check_latest_contents(&self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        self.check_contents_from(self.count - STREAMS_PER_STEP, cluster)
+    }
+
+    fn check_contents_from(&self, first_index: usize, cluster: &mut Cluster) -> anyhow::Result<()> {
+        for index in first_index..self.count {
             let path = format!("/v1/stream/samples/{index}?offset=-1");
             let response = repeat_request(cluster, index, ("GET", &path), &[])?;
             let (status, text) = (response.status, response.get_text());
-            let is_intact = status == 200 && response.body == build_content(index);
             ensure!(
-                if index < self.deleted_count { status == 404 } else { is_intact },
+                status == 200 && response.body == build_content(index),
                 "GET {path} gives {status}: {text}"
             );
         }
         Ok(())
+    }
+
+    /// Adds streams, waits until they are archived, and reads all streams.
+    pub fn check_archived_contents(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        let get_archived_count = |cluster: &Cluster| cluster.sum_metric("tiering_archived_streams_total");
+        let expected_count = get_archived_count(cluster).unwrap_or(0) + STREAMS_PER_STEP as u64;
+        self.add_streams(cluster)?;
+        cluster.wait_until("the idle streams are archived", |cluster| {
+            get_archived_count(cluster) >= Some(expected_count)
+        })?;
+        self.check_contents(cluster)?;
+        cluster.wait_until("a read uses the archive", |cluster| {
+            cluster.sum_metric("tiering_archive_gets_total") > Some(0)
+        })
     }
 }
