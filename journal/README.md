@@ -159,6 +159,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [The peak of release 0.4](peak-of-release-0.4.md) | Where the time goes after peers take turns, restarts and single requests beside 0.3, and the missed goals |
 | [The peak with faults, in release 0.4](peak-with-faults-of-release-0.4.md) | Thirty minutes on 48 machines, with whole zones restarting |
 | [Time profile](time-profile.md) | Where the time goes at the peak of release 0.3, in a rolling restart, and with single requests |
+| [Time profile of release 0.4](time-profile-of-release-0.4.md) | The peak beside a program that only moves and syncs its bytes, with triples, on 168 machines and in a restart |
 | [Three small nodes](small-cluster-runs.md) | Every run of the small cluster, with its target |
 | [Comparison with peers](comparison-with-peers.md) | Tailwater, NATS JetStream, Valkey, Ursula and Electric's server on the same machine |
 | [Cost of release 0.3](cost-of-release-0.3.md) | The small cluster beside release 0.2 and the first version, and where the added CPU time goes |
