@@ -2,10 +2,12 @@
 
 import asyncio
 import itertools
+import math
 import random
 import secrets
 import time
 from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from typing import Any
 
@@ -51,6 +53,22 @@ def choose_selection(stream: Stream) -> dict[str, int]:
     return random.choice(selections) | random.choice([{}, {"before": end}])
 
 
+def build_expiry_fields(seconds: float, is_fixed: bool) -> dict[str, Any]:
+    if seconds == math.inf:
+        return {"ttl_seconds": None, "expires_at": None}
+    expires_at = (datetime.now(UTC) + timedelta(seconds=seconds)).isoformat()
+    return {"expires_at": expires_at} if is_fixed or random.random() < 0.5 else {"ttl_seconds": seconds}
+
+
+def forget_ambiguous_stream(stream: Stream) -> bool:
+    """After an expiry, a creation with an unknown outcome may have produced another incarnation."""
+    if is_ambiguous := any(o.kind == "create" and o.is_unknown for o in stream.operations):
+        stream.is_name_reused = True
+        stream.ambiguous_operations += stream.operations
+        stream.operations.clear()
+    return is_ambiguous
+
+
 class Actions:
     def __init__(self, client: Client, unauthorized_headers: dict[str, str]) -> None:
         """`unauthorized_headers` has a valid token without access to the streams, or is empty."""
@@ -85,6 +103,40 @@ class Actions:
         self.streams.append(stream)
         await repeat_until_answered(lambda: self.send_creation(stream, headers or {}))
         return stream
+
+    async def create_incarnation(self, name: str) -> Stream:
+        """Uses the conditions that make late attempts harmless."""
+        stream = Stream(name, is_name_reused=True)
+        self.streams.append(stream)
+        while True:
+            lookup = await self.client.send_unrecorded(Request(f"HEAD /v1/stream/{name}?incarnation=true"))
+            if lookup.status in (204, 404):
+                creation = await self.send_creation(stream, select_header(lookup, "stream-creation-token"))
+                if creation.is_success:
+                    return stream
+            await asyncio.sleep(random.uniform(0.05, 0.5))
+
+    async def wait_for_deadline(self, stream: Stream) -> None:
+        while (head := await self.send_head(stream)).status != 404 and not head.is_closed:
+            await asyncio.sleep(0.1)
+
+    async def change_expiry(self, stream: Stream, seconds: float, is_fixed: bool = False) -> bool:
+        """Returns `False` if the stream has expired first."""
+        while not (entry := await read_entry(self.client, stream)).is_absence:
+            if entry.metadata_version:
+                expiry_time = time.monotonic() + seconds
+                patch = await send_patch(
+                    self.client, stream, entry.metadata_version, build_expiry_fields(seconds, is_fixed)
+                )
+                patch.expiry_time = expiry_time
+                if patch.is_success:
+                    return True
+            await asyncio.sleep(random.uniform(0.05, 0.5))
+        return False
+
+    async def delete_incarnation(self, stream: Stream) -> None:
+        request = Request(f"DELETE /v1/stream/{stream.name}", stream.conditions)
+        await repeat_until_answered(partial(self.client.send_command, stream, "delete", request))
 
     def begin_append(self, stream: Stream, byte_count: int, **fields: Any) -> Operation:
         separator = MESSAGE_END if stream.is_json else b""
@@ -223,8 +275,8 @@ class Actions:
         for probe in random.sample(probes, len(probes)):
             await probe()
 
-    async def close_stream(self, stream: Stream) -> None:
-        request = Request(f"POST /v1/stream/{stream.name}", {"stream-closed": "true"})
+    async def close_stream(self, stream: Stream, conditions: dict[str, str] | None = None) -> None:
+        request = Request(f"POST /v1/stream/{stream.name}", {"stream-closed": "true"} | (conditions or {}))
         await repeat_until_answered(lambda: self.client.send_command(stream, "close", request))
 
     async def read_back_stream(self, stream: Stream) -> None:

@@ -187,7 +187,8 @@ class StreamChecker:
             return
         creation_time = self.find_first_success_time("create")
         append_times = [append.start_time for append in self.appends if append.status == 200]
-        deadline = max([self.find_first_attempt_time("create"), *append_times]) + seconds
+        read_times = [o.start_time for o in self.select("read") if o.is_success and self.stream.ttl_seconds]
+        deadline = max([self.find_first_attempt_time("create"), *append_times, *read_times]) + seconds
         for operation in self.operations:
             if operation.start_time > creation_time and (operation.is_closed or operation.is_absence):
                 yield operation.end_time >= deadline - CLOCK_SKEW_SECONDS, operation

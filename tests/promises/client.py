@@ -4,9 +4,11 @@ import asyncio
 import base64
 import contextlib
 import json
+import math
 import random
 import time
 import zlib
+from collections.abc import Callable
 from typing import Any
 from urllib.parse import urlencode
 
@@ -161,9 +163,11 @@ class Client(Transport):
                 record_response(operation, response)
             completion.set()
 
-    async def complete_read(self, stream: Stream, read: Operation, query: dict[str, Any]) -> Operation:
+    async def complete_read(
+        self, stream: Stream, read: Operation, query: dict[str, Any], endpoint: str = ""
+    ) -> Operation:
         headers = {"accept-encoding": "gzip"} if random.random() < 0.2 else {}
-        request = Request(f"GET /v1/stream/{stream.name}?{urlencode(query)}", headers)
+        request = Request(f"GET /v1/stream/{stream.name}?{urlencode(query)}", headers, endpoint=endpoint)
         response = await self.send_request(read, request)
         if not read.is_success:
             return read
@@ -181,11 +185,11 @@ class Client(Transport):
         return read
 
     async def send_read(
-        self, stream: Stream, offset: int, is_live: bool = False, token: str = ""
+        self, stream: Stream, offset: int, is_live: bool = False, token: str = "", endpoint: str = ""
     ) -> Operation:
         read = begin_operation(stream, "tail" if is_live else "read", offset=offset)
         query = {"offset": token or offset} | ({"live": "long-poll"} if is_live else {})
-        return await self.complete_read(stream, read, query)
+        return await self.complete_read(stream, read, query, endpoint)
 
     async def send_range_read(self, stream: Stream, selection: dict[str, int]) -> Operation:
         """Until the response names the first byte, `offset` is the lowest position that must be retained."""
@@ -193,11 +197,19 @@ class Client(Transport):
         read = begin_operation(stream, "range", offset=offset, selection=selection)
         return await self.complete_read(stream, read, selection)
 
-    async def read_events(self, stream: Stream, offset: int, duration_seconds: float) -> Operation:
+    async def read_events(
+        self,
+        stream: Stream,
+        offset: int,
+        duration_seconds: float | None,
+        endpoint: str = "",
+        handle_event: Callable[[Operation], None] = lambda _: None,
+    ) -> Operation:
         """Records each event of one SSE response, and returns the last. All start with the request."""
         operation, response = Operation("tail", time.monotonic(), offset=offset), Response()
         last_event, data = operation, b""
-        request = Request(f"GET /v1/stream/{stream.name}?offset={offset}&live=sse")
+        position = stream.format_token(offset) if stream.is_name_reused else offset
+        request = Request(f"GET /v1/stream/{stream.name}?offset={position}&live=sse", endpoint=endpoint)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(duration_seconds):
                 async for event_type, value in self.stream_events(operation, request, response):
@@ -206,10 +218,14 @@ class Client(Transport):
                         data += decode_body(stream, base64.b64decode(value) if is_encoded else value)
                         continue
                     control = json.loads(value)
+                    is_first_event = last_event is operation
                     last_event = build_event(operation, offset, data, control["streamNextOffset"])
+                    # A later event waits for the writer.
+                    last_event.excused_seconds = operation.excused_seconds if is_first_event else math.inf
                     last_event.is_up_to_date = control.get("upToDate", False)
                     last_event.is_closed = control.get("streamClosed", False)
                     stream.operations.append(last_event)
+                    handle_event(last_event)
                     offset, data = offset + len(data), b""
         if response.status >= 400:
             record_response(operation, response)

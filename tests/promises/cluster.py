@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from checks import LONG_POLL_SECONDS
+from links import create_link_filter, mark_connections
 
 sys.path.append(str(Path(__file__).parents[1]))
 from launcher import (
@@ -62,6 +63,7 @@ class ClusterOptions:
     has_zones: bool = False
     is_secure: bool = False
     """Whether both ports use TLS, and requests need a token."""
+    has_cuts: bool = False
     erasure_deadline_seconds: int = ERASURE_DEADLINE_SECONDS
 
 
@@ -119,6 +121,8 @@ class Cluster(Launcher):
     def start_cluster(self) -> None:
         if self.options.is_secure:
             self.generate_keys()
+        if self.options.has_cuts:
+            create_link_filter()
         self.start_store()
         for node in [self.add_member() for _ in range(self.options.node_count)]:
             self.start_node(node)
@@ -158,7 +162,8 @@ class Cluster(Launcher):
         is_outdated = node in self.outdated_nodes
         settings += [] if is_outdated else self.options.settings
         program = self.options.previous_program if is_outdated else self.program
-        self.processes[node] = self.spawn_node(node, self.settings + settings, program=program)
+        command_prefix = mark_connections(node) if self.options.has_cuts else []
+        self.processes[node] = self.spawn_node(node, self.settings + settings, command_prefix, program)
 
     def terminate_node(self, node: int) -> None:
         self.record_peak_memory(node)

@@ -9,6 +9,7 @@ from contextlib import AbstractContextManager, contextmanager
 from typing import Any
 
 from cluster import Cluster, ClusterOptions, get_zone
+from links import ALL_PACKETS, DATA_PACKETS, SOME_PACKETS, cut_links
 
 SLOW_STORE = {"latency_p50_ms": 500, "latency_p99_ms": 2000}
 STORE_FAULTS: list[dict[str, Any]] = [
@@ -63,6 +64,30 @@ class FaultyCluster(Cluster):
         [node] = self.choose_nodes(1)
         self.terminate_node(node)
         self.start_node(node)
+
+    def inject_rolling_restart(self) -> None:
+        """Transfers each leadership at least twice."""
+        for node in self.choose_nodes(len(self.addresses)):
+            self.terminate_node(node)
+            self.start_node(node)
+            self.run_cluster_command("wait", "--timeout=1m")
+
+    def inject_cut(self) -> None:
+        """One node cannot send, cannot receive, or both, on its links to all others or to one of them."""
+        node, *peers = self.choose_nodes(self.random.choice([2, len(self.addresses), len(self.addresses)]))
+        outgoing, incoming = [(node, peer) for peer in peers], [(peer, node) for peer in peers]
+        links, packets = self.random.choice(
+            [
+                (outgoing, DATA_PACKETS),
+                (incoming, DATA_PACKETS),
+                (outgoing + incoming, ALL_PACKETS),
+                (incoming, SOME_PACKETS),
+            ]
+        )
+        print(f"{time.monotonic():.1f} cutting {links} {packets}", flush=True)
+        peer_ports = {member: peer.rpartition(":")[2] for member, (_, peer) in self.addresses.items()}
+        with cut_links(links, peer_ports, packets):
+            time.sleep(self.random.choice([0.5, 2, 5, 10]))
 
     def inject_wipe(self) -> None:
         [node] = self.choose_nodes(1)
@@ -208,7 +233,9 @@ class FaultyCluster(Cluster):
 
 
 ALL_FAULTS = [name for name in vars(FaultyCluster) if name.startswith("inject_") and name != "inject_faults"]
+ALL_FAULTS.remove("inject_cut")
 ALL_FAULTS += ["inject_overload", "inject_pause", "inject_kill"]
+CUT_FAULTS = ["inject_cut"] * 8
 SHORT_FAULTS = [
     f"inject_{name}" for name in ["kill", "pause", "reboot_of_all", "shutdown", "wipe", "rollback"]
 ]

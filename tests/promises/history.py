@@ -5,9 +5,10 @@ from typing import Literal
 
 Kind = Literal[
     "create", "append", "close", "barrier", "patch", "trim", "delete",
-    "read", "range", "tail", "item", "head", "metadata", "list",
+    "read", "range", "tail", "item", "head", "metadata", "list", "delivery",
 ]  # fmt: skip
-"""A `range` is a read with `tail_*`, `before` or `max_bytes`. An `item` is an event of `POST /v1/read`."""
+"""A `range` is a read with `tail_*`, `before` or `max_bytes`. An `item` is an event of `POST /v1/read`.
+A `delivery` has no status. It lasts until an open tail has shown an earlier change, or has ended."""
 ProducerTuple = tuple[str, int, int]
 """The producer's ID, epoch and sequence number."""
 MESSAGE_END = b"|||"

@@ -50,6 +50,9 @@ MUTATIONS: dict[str, Mutation] = {
     "closure": lambda o: o.kind == "head" and o.is_closed and replace(o, is_closed=False),
     "lifetime": lambda o: o.kind == "list" and o.is_success and replace(o, status=404),
     "deadlines": lambda o: o.kind == "head" and o.is_success and replace(o, status=404),
+    "deadlines: ignored read": lambda o: (
+        o.kind == "read" and o.is_success and replace(o, start_time=o.start_time + 1000)
+    ),
     "trimming": lambda o: o.code == "offset_trimmed" and replace(o, status=200, code=""),
     "forks": lambda o: has_read_data(o) and o.offset == 0 and replace(o, data=b"!" + o.data[1:]),
     "trimming: start offset": lambda o: o.start_offset == 0 and replace(o, start_offset=2**40),
@@ -87,6 +90,7 @@ MUTATIONS: dict[str, Mutation] = {
     "authorization": lambda o: o.is_success and replace(o, is_authorized=False),
     "documented_responses": lambda o: replace(o, status=400, code="offset_beyond_tail"),
     "answer_time": lambda o: replace(o, end_time=o.end_time + o.excused_seconds + 33),
+    "answer_time: silent tail": lambda o: o.kind == "delivery" and replace(o, code="timeout"),
     "answer_time: timeout": lambda o: replace(o, status=0, code="timeout"),
 }
 FEED_MUTATIONS: dict[str, Callable[[Feed], Feed]] = {

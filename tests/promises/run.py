@@ -26,8 +26,9 @@ from cluster import (
     Cluster,
     ClusterOptions,
 )
+from counters import Counters
 from erasure import check_erasure, create_canary
-from faults import ALL_FAULTS, REFUSAL_FAULTS, SHORT_FAULTS, FaultyCluster
+from faults import ALL_FAULTS, CUT_FAULTS, REFUSAL_FAULTS, SHORT_FAULTS, FaultyCluster
 from feeds import FEED_CHECKS, Feed, check_feed_completeness, consume_feed
 from history import Stream
 from limits import check_large_requests, check_limits, check_writer_timeouts
@@ -55,6 +56,8 @@ async def record_history(
 ) -> None:
     consumers = asyncio.create_task(consume_feed(workload.client, feed, workload.prefix))
     batches = asyncio.create_task(workload.client.send_batches())
+    counters = Counters()
+    sampler = asyncio.create_task(counters.sample_nodes(workload.client))
     lifecycles = asyncio.create_task(workload.run_lifecycles(concurrency))
     try:
         await faults
@@ -69,7 +72,9 @@ async def record_history(
     except (RuntimeError, TimeoutError) as error:
         print(f"The run stops: {error!r}", flush=True)
         report.add_results("recovery", "the run did not finish", [(False, repr(error))])
-    for task in (batches, consumers):
+    print(f"Counters: {dict(counters.totals)}")
+    report.add_results("follower_reads", "too few", counters.check_follower_reads(workload.streams))
+    for task in (batches, consumers, sampler):
         if task.done():
             task.result()
 
@@ -103,7 +108,8 @@ def inject_faults(
 ) -> None:
     if arguments.previous_program:
         report.add_results("upgrade", "upgrade", upgrade_cluster(cluster))
-    cluster.inject_faults(*((SHORT_FAULTS, 0) if arguments.short else (ALL_FAULTS, arguments.duration)))
+    names, duration_seconds = (SHORT_FAULTS, 0) if arguments.short else (ALL_FAULTS, arguments.duration)
+    cluster.inject_faults(names + CUT_FAULTS * arguments.cuts, duration_seconds)
     if not arguments.short:
         cluster.provoke_refusals(lambda code: has_code(streams, code))
     print(f"Faults: {dict(cluster.fault_counts)}")
@@ -124,6 +130,7 @@ def record_local_history(
         arguments.previous_program,
         has_zones=arguments.zones,
         is_secure=arguments.secure,
+        has_cuts=arguments.cuts,
         erasure_deadline_seconds=arguments.erasure_deadline,
     )
     cluster = FaultyCluster(options)
@@ -198,6 +205,8 @@ def print_report(streams: list[Stream], feed: Feed, report: Report) -> None:
         print(f"  {kind:9}{', '.join(counts)}")
     resumed_count = sum(bool(o.partial_bytes) for stream in streams for o in stream.operations)
     print(f"{resumed_count} items resumed with partial_bytes")
+    delays = sorted(o.answer_seconds for stream in streams for o in stream.operations if o.kind == "delivery")
+    print(f"The longest of {len(delays)} awaited deliveries took {max(delays, default=0):.1f} s")
     print(f"{len(feed.events)} feed events, and {sum(size for size, _ in feed.trims)} bytes trimmed unread")
     print(f"\n{'Check':28}{'Comparisons':>12}{'Violations':>12}")
     for name, violations in report.violations.items():
@@ -217,6 +226,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--zones", action="store_true", help="spread the nodes over three zones")
     parser.add_argument("--secure", action="store_true", help="use tokens and TLS, and skip the bursts")
+    parser.add_argument("--cuts", action="store_true", help="also cut links; needs root and `unshare --net`")
     parser.add_argument("--previous-program", default="", help="start with this executable, and upgrade")
     parser.add_argument(
         "--erasure-deadline",

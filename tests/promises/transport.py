@@ -1,4 +1,4 @@
-"""An HTTP/1.1 client that sends each request once, to a random node. It never retries."""
+"""An HTTP/1.1 client that sends each request once, by default to a random node. It never retries."""
 
 import asyncio
 import contextlib
@@ -34,6 +34,8 @@ class Request:
     body: bytes = b""
     delay_seconds: float = 0
     """For how long the client withholds the last byte, which makes the request arrive late."""
+    endpoint: str = ""
+    """If this node refuses the connection, the request gets no answer."""
 
 
 @dataclass
@@ -83,7 +85,10 @@ class Transport:
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
             return await asyncio.open_connection(address.hostname, address.port, ssl=self.tls_context)
 
-    async def connect_to_any_node(self) -> tuple[str, Connection]:
+    async def connect_to_node(self, endpoint: str) -> tuple[str, Connection]:
+        """Without `endpoint`, it tries random nodes until one accepts."""
+        if endpoint:
+            return endpoint, await self.open_connection(endpoint)
         while True:
             endpoint = random.choice(self.endpoints)
             with contextlib.suppress(OSError):
@@ -94,7 +99,11 @@ class Transport:
         self, operation: Operation, request: Request, response: Response
     ) -> AsyncGenerator[None, None]:
         """Yields once it is connected, and whenever `response.body` has grown."""
-        operation.endpoint, (reader, writer) = await self.connect_to_any_node()
+        try:
+            operation.endpoint, (reader, writer) = await self.connect_to_node(request.endpoint)
+        except OSError:
+            yield
+            return
         operation.excused_seconds = time.monotonic() - operation.start_time + request.delay_seconds
         headers = {"host": urlsplit(operation.endpoint).netloc, "content-length": len(request.body)}
         lines = (f"{name}: {value}\r\n" for name, value in (headers | self.headers | request.headers).items())

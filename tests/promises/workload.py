@@ -5,15 +5,13 @@ import math
 import random
 import time
 from collections.abc import Awaitable, Callable
-from datetime import UTC, datetime, timedelta
-from functools import partial
-from typing import Any
 
-from actions import Actions, choose_offset, repeat_until_answered, select_header
+from actions import choose_offset, forget_ambiguous_stream, repeat_until_answered
 from client import Client, begin_operation
 from history import Operation, Stream
 from many_tails import Item, follow_items
-from metadata import list_newest_streams, list_page, read_entry, send_patch
+from metadata import list_newest_streams, list_page
+from replicas import ReplicaLifecycles
 from transport import Request
 
 DEADLINE_SECONDS = 4
@@ -23,23 +21,7 @@ IDLE_SECONDS = 4
 LARGEST_APPEND_BYTES = (8 << 20) - 100
 
 
-def build_expiry_fields(seconds: float) -> dict[str, Any]:
-    if seconds == math.inf:
-        return {"ttl_seconds": None, "expires_at": None}
-    expires_at = (datetime.now(UTC) + timedelta(seconds=seconds)).isoformat()
-    return random.choice([{"ttl_seconds": seconds}, {"expires_at": expires_at}])
-
-
-def forget_ambiguous_stream(stream: Stream) -> bool:
-    """After an expiry, a creation with an unknown outcome may have produced another incarnation."""
-    if is_ambiguous := any(o.kind == "create" and o.is_unknown for o in stream.operations):
-        stream.is_name_reused = True
-        stream.ambiguous_operations += stream.operations
-        stream.operations.clear()
-    return is_ambiguous
-
-
-class Workload(Actions):
+class Workload(ReplicaLifecycles):
     def __init__(self, client: Client, unauthorized_headers: dict[str, str]) -> None:
         super().__init__(client, unauthorized_headers)
         self.logs: list[Stream] = []
@@ -57,6 +39,7 @@ class Workload(Actions):
         lifecycles = [self.run_log] * concurrency + [self.run_large_log, self.list_streams]
         lifecycles += [self.run_reused_name, self.run_many_tails] * 2
         lifecycles += [self.run_deadline, self.run_changing_expiry, self.probe_finished_stream] * 3
+        lifecycles += [self.run_observed_name] * (concurrency // 2) + [self.run_observed_expiry] * 3
         await asyncio.gather(*map(repeat_lifecycle, lifecycles + [self.run_idle_log] * 6))
 
     async def create_fork(self, source: Stream) -> Stream:
@@ -156,18 +139,6 @@ class Workload(Actions):
             )
             await self.client.send_read(root, 0, token=root.format_token(0))
 
-    async def create_incarnation(self, name: str) -> Stream:
-        """Uses the conditions that make late attempts harmless."""
-        stream = Stream(name, is_name_reused=True)
-        self.streams.append(stream)
-        while True:
-            lookup = await self.client.send_unrecorded(Request(f"HEAD /v1/stream/{name}?incarnation=true"))
-            if lookup.status in (204, 404):
-                creation = await self.send_creation(stream, select_header(lookup, "stream-creation-token"))
-                if creation.is_success:
-                    return stream
-            await asyncio.sleep(random.uniform(0.05, 0.5))
-
     async def run_reused_name(self) -> None:
         """One producer ID writes to successive incarnations, while attempts for earlier ones still arrive."""
         name = self.choose_name()
@@ -180,8 +151,7 @@ class Workload(Actions):
             # It waits in a node for a predecessor, which only the next incarnation gets.
             overtaker = asyncio.create_task(self.send_append(stream, ("a", 0, append_count + 1), 300))
             await asyncio.sleep(random.uniform(0, 0.05))
-            request = Request(f"DELETE /v1/stream/{name}", stream.conditions)
-            await repeat_until_answered(partial(self.client.send_command, stream, "delete", request))
+            await self.delete_incarnation(stream)
             late_attempts = [overtaker, self.send_append(stream, ("a", 0, 0), 300)]
         await asyncio.gather(*late_attempts)
 
@@ -203,10 +173,6 @@ class Workload(Actions):
         streams = self.logs[-8:] + random.sample(self.finished_streams, min(12, len(self.finished_streams)))
         await follow_items(self.client, [Item(stream, choose_offset(stream)) for stream in streams])
 
-    async def wait_for_deadline(self, stream: Stream) -> None:
-        while (head := await self.send_head(stream)).status != 404 and not head.is_closed:
-            await asyncio.sleep(0.1)
-
     async def run_deadline(self) -> None:
         """Abandons a stream with a TTL or a writer timeout, and waits for its end."""
         if random.random() < 0.5:
@@ -220,20 +186,6 @@ class Workload(Actions):
         # A repeated PUT gets 409 once the writer timeout has closed the stream.
         if stream.ttl_seconds or stream.incarnation is None:
             forget_ambiguous_stream(stream)
-
-    async def change_expiry(self, stream: Stream, seconds: float) -> bool:
-        """Returns `False` if the stream has expired first."""
-        while not (entry := await read_entry(self.client, stream)).is_absence:
-            if entry.metadata_version:
-                expiry_time = time.monotonic() + seconds
-                patch = await send_patch(
-                    self.client, stream, entry.metadata_version, build_expiry_fields(seconds)
-                )
-                patch.expiry_time = expiry_time
-                if patch.is_success:
-                    return True
-            await asyncio.sleep(random.uniform(0.05, 0.5))
-        return False
 
     async def run_changing_expiry(self) -> None:
         """Sets, extends, shortens and removes an expiry, at times just when it is due."""
