@@ -85,7 +85,7 @@ fn assert_faulty_stream_is_open(cluster: &TestCluster, index: usize) {
 
 fn read_status_text(cluster: &TestCluster) -> String {
     let arguments = ["cluster", "--endpoint", cluster.get_node_url(0), "status"];
-    run_tailwater(&arguments, b"").into_text()
+    run_tailwater(&arguments, b"").expect_status_text()
 }
 
 /// Checks the quarantine of node `index`, and that its new state matches and can replace another replica.

@@ -49,7 +49,7 @@ fn name_remedy_and_resume_with_trust_disk_after_unclean_reboot_beside_dead_node(
     let run_command = |arguments: &[&str]| {
         run_tailwater(&[&["cluster", "--endpoint", cluster.get_node_url(0)], arguments].concat(), b"")
     };
-    let get_status_text = || run_command(&["status"]).into_text();
+    let get_status_text = || run_command(&["status"]).expect_status_text();
     wait_until("the status names the remedy", || {
         get_status_text().contains("`tailwater cluster trust-disk 2`")
     });

@@ -85,7 +85,7 @@ fn name_last_store_error_in_status_and_log() {
     cluster.set_store_faults(r#"{"outage": true}"#);
     wait_until("the status and the log name the store's answer", || {
         let output = run_tailwater(&["cluster", "status", "--endpoint", cluster.get_node_url(0)], b"");
-        output.into_text().contains("503 Service Unavailable")
+        output.expect_status_text().contains("503 Service Unavailable")
             && cluster.read_node_log(0).contains("a request to the object store failed")
     });
 }
@@ -100,7 +100,7 @@ fn print_remedies_for_stopped_node_store_errors_and_exhausted_hot_budget() {
     let remedies = ["Start or reconnect the nodes [3]", "check the store", "exhausted storage.hot_budget"];
     wait_until("the status names each remedy", || {
         let output = run_tailwater(&["cluster", "status", "--endpoint", cluster.get_node_url(0)], b"");
-        let text = output.into_text();
+        let text = output.expect_status_text();
         remedies.iter().all(|remedy| text.contains(remedy))
     });
 }

@@ -234,7 +234,7 @@ fn name_expired_peer_certificate_in_status() {
         assert!(error.contains("certificate expired"), "{status}");
     }
     let output = run_tailwater(&["cluster", "status", "--endpoint", cluster.get_node_url(0)], b"");
-    let text = output.into_text();
+    let text = output.expect_status_text();
     assert!(text.contains("certificate expired") && !text.contains("cluster recover"), "{text}");
 
     keys.run_keys_command(&["renew"]);

@@ -79,7 +79,7 @@ fn name_peer_of_release_0_2_in_status_and_still_restart_upgraded_node() {
     cluster.restart_node(0);
     let run_command =
         |operation| run_tailwater(&["cluster", operation, "--endpoint", cluster.get_node_url(0)], b"");
-    let text = run_command("status").into_text();
+    let text = run_command("status").expect_status_text();
     assert!(text.contains("release 0.2 or earlier") && !text.contains("cluster recover"), "{text}");
 }
 

@@ -59,9 +59,18 @@ impl CommandOutput {
         self.exit_code == Some(0)
     }
 
-    /// Returns standard output, whatever the exit code.
-    pub fn into_text(self) -> String {
-        String::from_utf8(self.stdout).unwrap()
+    /// Returns the output of `cluster status`. Expects exit code 0 if it shows all groups available, and otherwise 1.
+    #[track_caller]
+    pub fn expect_status_text(self) -> String {
+        let text = String::from_utf8(self.stdout).unwrap();
+        let counts = text
+            .split_once(" groups available")
+            .and_then(|(summary, _)| summary.rsplit_once(": ")?.1.split_once(" of "));
+        let is_available =
+            counts.is_some_and(|(available_count, total_count)| available_count == total_count);
+        assert_eq!(self.exit_code, Some(i32::from(!is_available)), "{text}{}", self.stderr);
+        assert!(counts.is_some(), "the status has no summary: {text}{}", self.stderr);
+        text
     }
 
     /// Returns standard output.
