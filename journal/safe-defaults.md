@@ -36,7 +36,8 @@ The barrier's index needs a new lookup. The first design used the index of the p
 
 **What no default covers.** A late append that is stored before the barrier is an ordinary append, and equals that of a second, healthy writer. If the successor's bytes differ from it,
 or the client does not know what the program has read, then a program with two writers and one that continues make the same calls and get the same answers. Only a barrier before the read separates them.
-Conversely, a second writer that appends the same bytes right after the read causes a needless `stale_read`. The command line's `read` and `append` are two processes, so `append` always sends the barrier, and compares nothing.
+Conversely, a second writer that appends the same bytes right after the read causes a needless `stale_read`. The command line's `read` and `append` are two processes, so `append` compares nothing, and sends a barrier only with `--fence`.
+Automatic barriers end at index 32, because [frequent ones starved other producers](bugs/automatic-barriers-starve-producers.md).
 
 ## Producers that miss their cancellation
 
@@ -63,8 +64,9 @@ which is worse than keeping a copy. `purge` does that on request, and the manual
 ## Rules in detail
 
 - A finite read, a page or a request for metadata of an open stream records its name in the client, which keeps at least the last 4,096. A finite read or page that reaches the tail also records its end in the handle.
+- A live read that starts at the handle's recorded end [advances it](bugs/stale-read-after-live-read.md).
 - A producer takes both records with its first value. A closure takes none. If the producer fails or is cancelled before its first append, it puts them back.
-- With either record, it waits up to the retry timeout for the values that the process's other producers of that stream had received by then. It then looks up the barrier index, and raises it.
+- With the handle's record, it waits up to the retry timeout for the values that the process's other producers of that stream had received by then. With either record, it then looks up the barrier index, and raises it if it is below 32.
 - If the handle's record is of this incarnation and before the barrier's tail, it reads at most as many bytes from there as its first append has. It fails if one is a prefix of the other. JSON is compared as whole messages.
 
 ## Tests

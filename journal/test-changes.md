@@ -1361,3 +1361,4 @@ The simulator's checks, the fault harness, the promise check and the load genera
 | Six Python tests and the driver of `tests/producers` close their client with `timeout_seconds=0`, and four of the tests expect `values_not_stored` | They relied on `close` to abandon stalled values, for which it now waits |
 | `test_read_excludes_value_of_cancelled_task_group_body`, an expected failure, became `test_refuse_continuation_beside_producer_that_misses_its_cancellation` | It required the opposite of `test_read_beside_stalled_running_producer` for the same calls. The new test checks that the value is not stored twice, after four kinds of cancellation |
 | The upgrade test starts from release 0.4, and checks follower reads and `form-triples` instead of a feed of deleted samples | Feeds are older than the new baseline, and the recorded load still checks one in every step. The check of archived samples, the faults, the seed and the timeouts are the same |
+| `exclude_the_append_of_a_killed_command_in_the_next_append_command` became `..._in_an_append_command_with_fence` | The default barrier [starved other producers](bugs/automatic-barriers-starve-producers.md). The test makes the same checks with `--fence`, and expects no barrier without it |

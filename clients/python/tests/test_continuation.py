@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import aclosing, nullcontext
 from typing import Any
 
 import httpx
@@ -85,6 +86,36 @@ async def test_compare_whole_messages_of_other_writer(
     else:
         await producer.append(value)
         assert (await stream.read_message_page(tail_messages=1)).data == [value]
+
+
+@pytest.mark.parametrize("continues_page", [True, False])
+async def test_accept_value_that_repeats_live_continuation_of_read(
+    endpoints: list[str], client: AsyncClient, continues_page: bool
+) -> None:
+    stream = client.get_stream(f"followed/{continues_page}")
+    await stream.create()
+    page = await stream.read_text_page()
+    await send_late_append(endpoints[0], stream.name, "ok")
+    async with aclosing(stream.read_text(page.offset if continues_page else "-1")) as chunks:
+        assert (await anext(chunks)).data == "ok"
+    with nullcontext() if continues_page else pytest.raises(TailwaterError, match="stale_read"):
+        await stream.create_producer().append("ok, thanks")
+    assert await read_text(stream) == ("okok, thanks" if continues_page else "ok")
+
+
+async def test_stop_raising_barrier_index_after_many_continuations(
+    endpoints: list[str], client: AsyncClient
+) -> None:
+    stream = client.get_stream("many-continuations")
+    await stream.create()
+    for _ in range(34):
+        await read_text(stream)
+        await stream.create_producer().append("a")
+    await read_text(stream)
+    statuses = [await send_late_append(endpoints[0], stream.name, "b", index) for index in (31, 32)]
+    assert statuses == [409, 204]
+    with pytest.raises(TailwaterError, match="stale_read"):
+        await stream.create_producer().append("b")
 
 
 async def test_send_one_barrier_only_after_finite_read(endpoints: list[str]) -> None:

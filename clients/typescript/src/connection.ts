@@ -62,6 +62,11 @@ export class Connection implements RoutedStream {
     this.#readEndOffset = endOffset ?? this.#readEndOffset;
   }
 
+  /** Records a chunk of a live read. If that continues the finite read, the caller has its bytes. */
+  extendFiniteRead(startOffset: string, endOffset: string): void {
+    if (this.#readEndOffset === startOffset) this.#readEndOffset = endOffset;
+  }
+
   /** Returns the read that has preceded this call and no earlier one, if there is one. */
   takeFiniteRead(): { endOffset: string | undefined } | undefined {
     const endOffset = this.#readEndOffset;

@@ -22,6 +22,8 @@ import {
 import { watchSources } from "./unconfirmed-values.js";
 
 const COMMA = ",".charCodeAt(0);
+/** Each barrier costs every running producer a round trip, so an unbounded number would starve a distant one. */
+const MAX_AUTOMATIC_BARRIER_INDEX = 32;
 
 /** Returns the check that must precede `append`, the first of its producer, or `undefined` if no read has preceded it. */
 export function fenceAfterRead(append: Append): (() => Promise<void>) | undefined {
@@ -40,7 +42,8 @@ export function fenceAfterRead(append: Append): (() => Promise<void>) | undefine
   return async () => {
     try {
       await source.completeBinding();
-      await waitForOthers(source.signal);
+      // Only the comparison needs their values, and waiting for them would serialize concurrent producers.
+      if (read.endOffset) await waitForOthers(source.signal);
       await excludeUnreadAppends(append, read.endOffset);
     } catch (error) {
       // The next producer may continue from the same read.
@@ -65,8 +68,12 @@ async function excludeUnreadAppends(append: Append, endOffset: string | undefine
     source.adoptBarrierIndex(parseBarrierIndex(headers) ?? 0);
     return offset;
   };
+  // A repetition of the last barrier returns the tail, and excludes no further append.
+  const isRepetition = incarnation.barrierIndex >= MAX_AUTOMATIC_BARRIER_INDEX;
+  const barrierIndex = incarnation.barrierIndex - (isRepetition ? 1 : 0);
+  const request = buildBarrierRequest(source.name, { ...incarnation, barrierIndex });
   const tailOffset = await source.connection.sendRequest(
-    { ...buildBarrierRequest(source.name, incarnation), signal: source.signal, requestClass: "producer" },
+    { ...request, signal: source.signal, requestClass: "producer" },
     adoptBarrier,
   );
   if (!endOffset || getIncarnationId(endOffset) !== incarnation.id) return;

@@ -119,6 +119,7 @@ class Reader {
           hasProgress = true;
           if (live && kind !== "shared") this.#activity.recordEvent(chunk.payloads.length > 0);
           const isNew = !this.#hasChunk || chunk.offset !== this.#offset || chunk.closeReason;
+          if (live) connection.extendFiniteRead(this.#offset, chunk.offset);
           [this.#offset, this.#isAtTail, this.#hasChunk] = [chunk.offset, chunk.isUpToDate, true];
           if (!live && !chunk.closeReason)
             connection.recordFiniteRead(chunk.isUpToDate ? chunk.offset : undefined);

@@ -24,9 +24,11 @@ test("continuing after a read", TEST_OPTIONS, async (context) => {
     const headers = {
       "Content-Type": contentType,
       "Stream-Incarnation": creation.headers.get("Stream-Incarnation"),
-      "Stream-Barrier-Index": "0",
     };
-    const deliverAppend = async (body) => (await fetch(url, { method: "POST", headers, body })).ok;
+    const deliverAppend = async (body, barrierIndex = 0) => {
+      headers["Stream-Barrier-Index"] = `${barrierIndex}`;
+      return (await fetch(url, { method: "POST", headers, body })).ok;
+    };
     return { stream: client.getStream(name), deliverAppend };
   }
 
@@ -59,6 +61,33 @@ test("continuing after a read", TEST_OPTIONS, async (context) => {
       await stream.createProducer().append(value);
     });
   }
+
+  for (const continuesPage of [true, false]) {
+    await context.test(`a live read from the ${continuesPage ? "page's end" : "start"} follows`, async () => {
+      const { stream, deliverAppend } = await createStream();
+      const page = await stream.readTextPage();
+      assert.ok(await deliverAppend("ok"));
+      for await (const { data } of stream.readText({ offset: continuesPage ? page.offset : "-1" }))
+        if (data) break;
+      const result = await stream
+        .createProducer()
+        .append("ok, thanks")
+        .catch((error) => error);
+      const expected = continuesPage ? [undefined, "okok, thanks"] : ["stale_read", "ok"];
+      assert.deepEqual([result.code, await READS.readText(stream)], expected);
+    });
+  }
+
+  await context.test("many continuations stop raising the barrier index", async () => {
+    const { stream, deliverAppend } = await createStream();
+    for (let index = 0; index < 34; index++) {
+      await READS.readText(stream);
+      await stream.createProducer().append("a");
+    }
+    await READS.readText(stream);
+    assert.deepEqual([await deliverAppend("b", 31), await deliverAppend("b", 32)], [false, true]);
+    await assert.rejects(stream.createProducer().append("b"), { code: "stale_read" });
+  });
 
   await context.test("each producer after an outdated read fails", async () => {
     const { stream, deliverAppend } = await createStream();

@@ -16,6 +16,8 @@ use crate::running::EarlierAppends;
 use crate::stream::Stream;
 
 const MIN_READ_NAME_COUNT: usize = 4096;
+/// Each barrier costs every running producer a round trip, so an unbounded number would starve a distant one.
+const MAX_AUTOMATIC_BARRIER_INDEX: u64 = 32;
 
 /// The stored names of the open streams that a client has read last, and that have had no new producer since.
 #[derive(Debug, Default)]
@@ -53,6 +55,14 @@ impl Stream {
         }
     }
 
+    /// Call it for each page of a live read. If that continues the finite read, the caller has its bytes.
+    pub(crate) fn extend_finite_read(&self, start: ReadStart, end: OffsetToken) {
+        let mut read_tail = self.read_tail.lock();
+        if read_tail.map(ReadStart::At) == Some(start) {
+            *read_tail = Some(end);
+        }
+    }
+
     /// Call it before the first value is announced, so that no two producers wait for each other.
     pub(crate) fn take_continuation(&self) -> Option<Continuation> {
         let (has_name, read_tail) =
@@ -69,7 +79,7 @@ impl Continuation {
         stream.record_finite_read(newer_tail.or(self.read_tail));
     }
 
-    /// Returns the new barrier index, or `None` if the stream no longer has the incarnation `bound`.
+    /// Returns the barrier's index, or `None` if the stream no longer has the incarnation `bound`.
     pub async fn fence_stream(
         &self,
         stream: &Stream,
@@ -77,14 +87,20 @@ impl Continuation {
         first_body: &[u8],
     ) -> Result<Option<u64>, ClientError> {
         // A barrier does not stop them, and their callers may have given up without dropping them.
-        if !self.earlier_appends.wait_for_outcomes(stream.client.0.config.retry_timeout).await {
+        // Only the comparison needs their values, and waiting for them would serialize concurrent producers.
+        let timeout = stream.client.0.config.retry_timeout;
+        if self.read_tail.is_some() && !self.earlier_appends.wait_for_outcomes(timeout).await {
             let cause = "another producer of this stream has unacknowledged earlier appends".to_owned();
             return Err(ClientError::Unavailable { cause, is_outcome_unknown: false });
         }
         // A stopped producer may have a higher barrier index than `bound`.
-        let incarnation = stream.fetch_incarnation().await?;
+        let mut incarnation = stream.fetch_incarnation().await?;
         if incarnation.id != bound.id {
             return Ok(None);
+        }
+        if incarnation.barrier_index >= MAX_AUTOMATIC_BARRIER_INDEX {
+            // A repetition of the last barrier returns the tail, and excludes no further append.
+            incarnation.barrier_index -= 1;
         }
         let tail = stream.send_barrier(incarnation).await?;
         if let Some(start) = self.read_tail

@@ -115,6 +115,9 @@ impl Reader {
                 self.first_position =
                     Some((first, ![end, response.get_offset("Stream-Start-Offset")?].contains(&first)));
             }
+            if self.range.is_live {
+                self.stream.extend_finite_read(self.get_position(), end);
+            }
             self.range.start = RangeStart::Offset(ReadStart::At(end));
             self.is_up_to_date = response.has_flag("stream-up-to-date");
             self.close_reason = response.get_close_reason();

@@ -28,6 +28,8 @@ from ._running_producers import RunningProducer, can_loop_run, count_earlier_app
 from ._transport import Request
 
 MAX_READ_NAME_COUNT = 4096
+# Each barrier costs every running producer a round trip, so an unbounded number would starve a distant one.
+MAX_AUTOMATIC_BARRIER_INDEX = 32
 
 
 def record_read(connection: Connection, tail_offset: str | None = None) -> None:
@@ -38,6 +40,12 @@ def record_read(connection: Connection, tail_offset: str | None = None) -> None:
     if len(names) > MAX_READ_NAME_COUNT:
         names.popitem(last=False)
     connection.read_tail_offset = tail_offset or connection.read_tail_offset
+
+
+def extend_read(connection: Connection, start_offset: str, end_offset: str) -> None:
+    """Call it for each chunk of a live read. If that continues the finite read, the caller has its bytes."""
+    if connection.read_tail_offset == start_offset:
+        connection.read_tail_offset = end_offset
 
 
 @dataclass
@@ -64,13 +72,16 @@ class Continuation:
         record_read(self.connection, self.connection.read_tail_offset or self.read_tail_offset)
 
     async def fence_stream(self, incarnation_id: str, first_body: bytearray) -> Incarnation | None:
-        """Returns the new barrier index, or `None` if the stream no longer has `incarnation_id`."""
+        """Returns the barrier's index, or `None` if the stream no longer has `incarnation_id`."""
         await self._wait_for_other_producers()
         connection = self.connection
         # A stopped producer may have a higher barrier index than this producer's binding.
         incarnation = await fetch_incarnation(connection, connection.name, "producer")
         if incarnation.id != incarnation_id:
             return None
+        if incarnation.barrier_index >= MAX_AUTOMATIC_BARRIER_INDEX:
+            # A repetition of the last barrier returns the tail, and excludes no further append.
+            incarnation = Incarnation(incarnation_id, incarnation.barrier_index - 1)
         tail_offset = await send_barrier(connection, connection.name, incarnation)
         if (start_offset := self.read_tail_offset) and get_incarnation_id(start_offset) == incarnation_id:
             has_unread_bytes = parse_position(start_offset) < parse_position(tail_offset)
@@ -88,8 +99,10 @@ class Continuation:
                 if producer._error or producer._acknowledged_count >= append_count or not loop:
                     continue
                 if can_loop_run(loop):
-                    return False
-                if not loop.is_closed():
+                    # Only the comparison needs its values, and a wait serializes concurrent producers.
+                    if self.read_tail_offset:
+                        return False
+                elif not loop.is_closed():
                     detail = "a producer in a blocked or stopped event loop has values that the read lacks"
                     raise TailwaterError("stale_read", f"{detail}; flush it, and read the stream again")
             return True

@@ -18,7 +18,7 @@ from urllib.parse import urlencode
 
 from ._barriers import complete_barriers
 from ._connection import Connection
-from ._continuation import record_read
+from ._continuation import extend_read, record_read
 from ._errors import TailwaterError
 from ._protocol import CloseReason, InvalidResponseError, build_stream_path, rewind_offset
 from ._retry import ATTEMPT_ERRORS, ReaderActivity, RetryState
@@ -111,6 +111,8 @@ async def read_chunks(
                     async for payloads, control in events:
                         activity.record_event(bool(payloads))
                         connection.record_success(state)
+                        if live:
+                            extend_read(connection, query["offset"], control["streamNextOffset"])
                         query["offset"] = control["streamNextOffset"]
                         reason = parse_close_reason(control)
                         if not (live or reason):

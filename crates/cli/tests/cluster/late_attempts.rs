@@ -863,17 +863,23 @@ fn exclude_the_append_of_a_killed_process_when_a_producer_follows_a_read() {
 }
 
 #[test]
-fn exclude_the_append_of_a_killed_command_in_the_next_append_command() {
+fn exclude_the_append_of_a_killed_command_in_an_append_command_with_fence() {
     let proxy = RecordingProxy::start();
     let request = kill_append_command(&proxy, "repeated");
-    let mut child = Command::new(env!("CARGO_BIN_EXE_tailwater"))
-        .args(["append", "repeated", "--endpoint", &proxy.url])
-        .stdin(Stdio::piped())
-        .stdout(Stdio::null())
-        .spawn()
-        .unwrap();
-    child.stdin.take().unwrap().write_all(b"late").unwrap();
-    assert!(child.wait().unwrap().success());
+    for (options, data) in [(&[][..], "la"), (&["--fence"], "te")] {
+        proxy.take_requests();
+        let mut child = Command::new(env!("CARGO_BIN_EXE_tailwater"))
+            .args(["append", "repeated", "--endpoint", &proxy.url])
+            .args(options)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .spawn()
+            .unwrap();
+        child.stdin.take().unwrap().write_all(data.as_bytes()).unwrap();
+        assert!(child.wait().unwrap().success());
+        let headers = proxy.take_requests().into_iter().flat_map(|request| request.headers);
+        assert_eq!(headers.filter(|(name, _)| name == "stream-barrier").count(), options.len());
+    }
     assert_eq!(request.send_to_node().get_header("stream-error-code"), Some("stale_barrier_index"));
     assert_eq!(proxy.read_stream("repeated"), (200, "late".to_owned(), None));
 }
@@ -905,6 +911,47 @@ fn refuse_only_a_first_value_that_was_stored_after_the_read() {
                 read_to_tail(&stream).await;
             }
             stream.open_producer().await.unwrap().append_bytes(value).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn stop_raising_the_barrier_index_of_a_stream_with_many_continuations() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        let [stream, other_stream] = [(); 2].map(|()| open_stream(&proxy.url, "many-continuations"));
+        stream.create(&CreateOptions::default()).await.unwrap();
+        for _ in 0..34 {
+            read_to_tail(&stream).await;
+            stream.open_producer().await.unwrap().append_bytes("a").await.unwrap();
+        }
+        read_to_tail(&stream).await;
+        other_stream.open_producer().await.unwrap().append_bytes("b").await.unwrap();
+        assert_code(stream.open_producer().await.unwrap().append_bytes("b").await, "stale_read");
+    });
+    let headers = proxy.take_requests().into_iter().flat_map(|request| request.headers);
+    let indexes =
+        headers.filter(|(name, _)| name == "stream-barrier").map(|(_, value)| value.parse::<u64>().unwrap());
+    assert_eq!(indexes.max(), Some(32));
+}
+
+#[test]
+fn accept_a_value_that_repeats_the_live_continuation_of_a_read() {
+    let proxy = RecordingProxy::start();
+    for continues_read in [true, false] {
+        run_async(async {
+            let name = format!("followed-{continues_read}");
+            let [stream, other_stream] = [(); 2].map(|()| open_stream(&proxy.url, &name));
+            stream.create(&CreateOptions::default()).await.unwrap();
+            let mut reader = stream.open_reader(ReadStart::Beginning);
+            assert!(reader.read_page().await.unwrap().is_none());
+            other_stream.open_producer().await.unwrap().append_bytes("ok").await.unwrap();
+            let start = if continues_read { reader.get_position() } else { ReadStart::Beginning };
+            assert_eq!(stream.open_tail(start).read_page().await.unwrap().unwrap().data, "ok");
+            match stream.open_producer().await.unwrap().append_bytes("ok, thanks").await {
+                result if continues_read => drop(result.unwrap()),
+                result => assert_code(result, "stale_read"),
+            }
         });
     }
 }

@@ -36,6 +36,9 @@ pub struct Args {
     /// Close the stream at the end of the input
     #[arg(long)]
     close: bool,
+    /// First exclude the unanswered appends of producers that have stopped. To continue after a read, pass it to the read instead
+    #[arg(long)]
+    fence: bool,
 }
 
 /// Input bytes or one JSON message, with its share of [`QUEUE_BYTES`].
@@ -43,8 +46,10 @@ type Chunk = (Vec<u8>, OwnedSemaphorePermit);
 
 pub fn append_input(args: &Args) -> anyhow::Result<()> {
     args.stream.run_operation(async |stream| {
-        // The input may continue from another command's read. After a read, the producer sends a barrier.
-        let (producer, _) = tokio::try_join!(stream.open_producer(), stream.get_metadata())?;
+        if args.fence {
+            stream.fence_appends().await.context("cannot fence its appends")?;
+        }
+        let producer = stream.open_producer().await?;
         let signals = DeferredSignals::install_handlers()?;
         let result = signals.run_until_signal(write_input(&stream, producer, args.close)).await;
         // A later read without `--fence` then shows all that this command has stored.
