@@ -76,3 +76,11 @@ Each of these bugs was planted alone, and seeds ran from 0 until one failed.
 | A leader drops its subscriptions when it steps down | No resubscription | 0 |
 | The leader ignores that followers have subscribers | A tail gets `Deleted` | 18 |
 | A shard ignores the cluster version | The version gate | 0 in `replica-upgrade` |
+
+## Seeds
+
+6,850 new seeds of 19 scenarios ran on the commits through f32d330b: 2,000 of `replica-tails`, 1,700 of `swarm`, 1,200 of `replica-swarm`, 800 of `replica-upgrade`, and 20 to 210 of each other. None found a fault of the product.
+A seed takes 0.6 to 2.6 s of a busy core in those four.
+
+One failed wrongly, `forced-recovery` 40066. Its survivor, a sole voter that sends no append, answered a write before any sample had shown its epoch. The check of the leader now waits for the next sample of that group.
+Asking the simulator's record of recoveries instead failed most seeds, because some scenarios recover without it.

@@ -1353,6 +1353,8 @@ The simulator's checks, the fault harness, the promise check and the load genera
 | Change | Reason |
 |---|---|
 | The harness's `run_with_other_prefix` removes the file `last-address` as well as `object-store` | The node must know no earlier address, like a replacement. With that file, it would wait for the store and exercise nothing |
+| The simulator's swarm draws two more faults and the layout, and the randomized Raft tests also read on followers | They only add cases, but each fixed seed now runs another schedule |
+| The simulator's check that only a leader applies a client's write waits for the node's next sample, and exempts only a recovered group | It failed the survivor of a forced recovery before a sample had shown the new epoch. Before, one recovered group exempted all |
 | `serve_remaining_tails_while_stopping_node_ends_others` sends `connection: close` | It sees a response's end by that of its connection, which a draining node now keeps open |
 | `start_slowly_before_a_distant_deadline` became `keep_the_lowest_rate_before_a_distant_deadline` | The first 3 s of a drain no longer differ, because no leaderships move in them |
 | `deliver_live_stream_while_the_store_withholds_a_cold_one` waits until all replicas have trimmed the cold stream | In 5 of 20 runs a follower still had its bytes, and delivered them during the outage. The assertions are the same |

@@ -7,6 +7,7 @@ use tailwater_types::{
     ClusterVersion, ForwardedContent, GroupId, LogIndex, Message, NodeId, RaftBody, RaftMessage, Reply,
     Request, RunId, StreamId, StreamOffset, TailEvent, WorkerIndex, codec,
 };
+use tokio::time::Instant;
 
 use super::Invariant;
 use crate::cluster::Cluster;
@@ -33,6 +34,8 @@ pub(super) struct ReplicaReads {
     write_groups: FxHashMap<(NodeId, WorkerIndex, u64), GroupId>,
     /// The runs that have led each group.
     leaders: FxHashSet<(RunId, GroupId)>,
+    /// When a run has answered a write before it has sent any append. Its next sample must explain that.
+    unreplicated_writes: FxHashMap<(RunId, GroupId), Instant>,
 }
 
 fn verify_version(cluster: &Cluster, sender: &Process, feature: &str) {
@@ -109,22 +112,6 @@ impl ReplicaReads {
             "the push of {subscription:?} to {key:?} starts at {offset} instead of {expected_offset}"
         );
     }
-
-    /// `sender` has applied a client's write, but has sent no append in `group`.
-    fn check_write_reply(&self, cluster: &Cluster, sender: &Process, group: GroupId) {
-        // A sole voter sends no append, and a forced recovery leaves one.
-        let may_be_sole_voter = cluster.settings.replica_count == 1
-            || self.commit_indexes.keys().any(|&(_, epoch)| epoch > 0)
-            || sender
-                .get_sample()
-                .is_none_or(|sample| sample.groups.iter().any(|status| get_epoch(status.term) > 0));
-        verify!(
-            "only the leader proposes",
-            may_be_sole_voter,
-            "node {} has applied a client's write without having led group {group}",
-            sender.node_id
-        );
-    }
 }
 
 impl Invariant for ReplicaReads {
@@ -147,9 +134,10 @@ impl Invariant for ReplicaReads {
             },
             Message::Reply { worker, request_id, reply } if matches!(**reply, Reply::Applied { .. }) => {
                 if let Some(group) = self.write_groups.remove(&(destination, *worker, *request_id))
-                    && !self.leaders.contains(&(sender.run_id, group))
+                    && cluster.settings.replica_count > 1
+                    && self.leaders.insert((sender.run_id, group))
                 {
-                    self.check_write_reply(cluster, sender, group);
+                    self.unreplicated_writes.insert((sender.run_id, group), Instant::now());
                 }
             }
             Message::Push { workers, group, stream_id, event } => {
@@ -163,9 +151,18 @@ impl Invariant for ReplicaReads {
         }
     }
 
-    fn check_sample(&mut self, _: &Cluster, _: &Process, sample: &Sample) {
+    fn check_sample(&mut self, _: &Cluster, process: &Process, sample: &Sample) {
         for status in &sample.groups {
             self.record_commit(status.group, get_epoch(status.term), status.commit_index);
+            // The survivor of a forced recovery is a sole voter, which sends no append.
+            let write_time = self.unreplicated_writes.get(&(process.run_id, status.group));
+            verify!(
+                "only the leader proposes",
+                get_epoch(status.term) > 0 || write_time.is_none_or(|time| sample.time <= *time),
+                "node {} has applied a client's write without having led group {}",
+                process.node_id,
+                status.group
+            );
         }
     }
 }
