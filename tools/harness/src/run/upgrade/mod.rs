@@ -1,5 +1,6 @@
 //! A rolling upgrade between two real executables, with the steps and the refusals of `docs/upgrades.md`.
 
+mod deletions;
 mod features;
 mod samples;
 
@@ -114,7 +115,8 @@ impl UpgradeRun<'_> {
     }
 
     fn check_archived_samples(&mut self) -> anyhow::Result<()> {
-        self.samples.check_archived_contents(self.run.injector.cluster)
+        self.samples.check_archived_contents(self.run.injector.cluster)?;
+        deletions::check_sample_deletions(self.run.injector.cluster, &mut self.samples)
     }
 
     fn restart_node(&mut self, node: usize, release: Release) -> anyhow::Result<()> {

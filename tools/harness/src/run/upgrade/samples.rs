@@ -12,6 +12,8 @@ const STREAMS_PER_STEP: usize = 16;
 #[derive(Clone, Default)]
 pub struct SampleStreams {
     count: usize,
+    /// The streams before this index are deleted.
+    deleted_count: usize,
 }
 
 fn build_content(index: usize) -> Vec<u8> {
@@ -19,7 +21,7 @@ fn build_content(index: usize) -> Vec<u8> {
 }
 
 /// Repeats an idempotent request until a node gives a response that is not retryable.
-fn repeat_request(
+pub fn repeat_request(
     cluster: &mut Cluster,
     node: usize,
     (method, path): (&str, &str),
@@ -46,6 +48,15 @@ impl SampleStreams {
         Ok(())
     }
 
+    /// Deletes the oldest stream, and returns its name and length. The previous release has written the first ones.
+    pub fn delete_stream(&mut self, cluster: &mut Cluster) -> anyhow::Result<(String, usize)> {
+        let (index, name) = (self.deleted_count, format!("samples/{}", self.deleted_count));
+        let response = repeat_request(cluster, index, ("DELETE", &format!("/v1/stream/{name}")), &[])?;
+        ensure!(matches!(response.status, 204 | 404), "DELETE {name} gives {response:?}");
+        self.deleted_count += 1;
+        Ok((name, build_content(index).len()))
+    }
+
     pub fn wait_until_uploaded(&self, cluster: &mut Cluster) -> anyhow::Result<()> {
         (0..self.count).try_for_each(|index| {
             let path = format!("/v1/inspect/samples/{index}");
@@ -70,8 +81,9 @@ impl SampleStreams {
             let path = format!("/v1/stream/samples/{index}?offset=-1");
             let response = repeat_request(cluster, index, ("GET", &path), &[])?;
             let (status, text) = (response.status, response.get_text());
+            let is_intact = status == 200 && response.body == build_content(index);
             ensure!(
-                status == 200 && response.body == build_content(index),
+                if index < self.deleted_count { status == 404 } else { is_intact },
                 "GET {path} gives {status}: {text}"
             );
         }
