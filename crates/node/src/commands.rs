@@ -121,8 +121,19 @@ impl Node {
 
     /// Lets the unverified replicas of `node` count toward quorums until it restarts. Returns their number.
     pub async fn trust_disk(&self, node: NodeId, skips_bucket_check: bool) -> Result<usize, TrustDiskError> {
-        let joined = self.get_joined().ok_or(TrustDiskError::UnknownNode(node))?;
-        joined.trust_requester.trust_disk(node, skips_bucket_check).await
+        self.trust_disks(&[node], skips_bucket_check).await.remove(0)
+    }
+
+    /// Returns the result of [`Self::trust_disk`] for each of `nodes`, and waits only once for an unreachable peer.
+    pub async fn trust_disks(
+        &self,
+        nodes: &[NodeId],
+        skips_bucket_check: bool,
+    ) -> Vec<Result<usize, TrustDiskError>> {
+        match self.get_joined() {
+            Some(joined) => joined.trust_requester.trust_disks(nodes, skips_bucket_check).await,
+            None => nodes.iter().map(|&node| Err(TrustDiskError::UnknownNode(node))).collect(),
+        }
     }
 
     /// Returns what [`Self::force_recovery`] would do. Changes nothing.

@@ -118,6 +118,8 @@ pub(crate) enum ControlRequest {
     GetRecoveryIds(ClusterId),
     /// Answered with a `Vec<(GroupId, TermReport)>`, for the groups of `node`.
     ListTermReports { cluster_id: ClusterId, node: NodeId },
+    /// Answered with the `GenerationsByNode` of `nodes` other than the receiver. It needs cluster version 10.
+    ListPeerGenerations { cluster_id: ClusterId, nodes: Vec<NodeId> },
 }
 
 impl ControlRequest {

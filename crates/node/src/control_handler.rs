@@ -138,7 +138,17 @@ impl Node {
             ),
             ControlRequest::ListGenerations { cluster_id, node } => {
                 codec::encode(&match find_running(cluster_id) {
-                    Some(running) => running.disk_trust.list_generations(node).await,
+                    Some(running) => {
+                        let entries = running.disk_trust.list_generations(vec![node]).await;
+                        entries.into_iter().flat_map(|(_, members)| members).collect()
+                    }
+                    None => Vec::new(),
+                })
+            }
+            ControlRequest::ListPeerGenerations { cluster_id, mut nodes } => {
+                nodes.retain(|&node| node != local.config.node_id);
+                codec::encode(&match find_running(cluster_id) {
+                    Some(running) => running.disk_trust.list_generations(nodes).await,
                     None => Vec::new(),
                 })
             }

@@ -37,6 +37,7 @@ fn match_golden_layouts() {
         .trace_type::<ProbeResult>("response to ProbeStore")
         .trace_type::<Option<ActiveRun>>("response to GetActiveRun")
         .trace_type::<Vec<(GroupId, MemberGeneration)>>("response to ListGenerations")
+        .trace_type::<crate::worker_request::GenerationsByNode>("response to ListPeerGenerations")
         .trace_type::<Vec<(GroupId, tailwater_raft::TermReport)>>("response to ListTermReports")
         .trace_type::<RecoveryResponse>("response to Recover")
         .trace_type::<Option<UncommittedPage>>("response to ReadUncommitted")

@@ -8,9 +8,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use tailwater_storage::WalPosition;
 use tailwater_trust::{DirectoryOrigin, PublishedGenerations, RunGenerations};
-use tailwater_types::{GroupId, MemberGeneration, NodeId};
+use tailwater_types::{ClusterVersion, GroupId, MemberGeneration, NodeId};
 use tokio::time::timeout;
 
 use crate::cluster::{ClusterView, pair_generations};
@@ -19,9 +20,13 @@ use crate::directory_check::DirectoryCheck;
 use crate::local_node::LocalNode;
 use crate::positions::PositionRecords;
 use crate::run_history::RunHistory;
-use crate::worker_request::WorkerRequest;
+use crate::worker_request::{GenerationsByNode, WorkerRequest};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// Most nodes whose records are read from the bucket at a time, and most that receive their evidence at a time.
+const MAX_CONCURRENT_NODE_COUNT: usize = 64;
+/// Below cluster version 10, the evidence about each node takes a call to every peer. This many nodes run at a time.
+const MAX_CONCURRENT_QUERY_COUNT: usize = 16;
 
 /// Why a disk was not trusted.
 #[derive(Debug, thiserror::Error)]
@@ -61,14 +66,45 @@ impl TrustRequester {
         Self { node: node.clone(), cluster: cluster.clone(), position_records: position_records.clone() }
     }
 
-    pub(crate) async fn trust_disk(
+    /// Returns the number of trusted replicas or the refusal, for each of `nodes`.
+    pub(crate) async fn trust_disks(
+        &self,
+        nodes: &[NodeId],
+        skips_bucket_check: bool,
+    ) -> Vec<Result<usize, TrustDiskError>> {
+        let can_batch = self.node.versions.get_cluster_version() >= ClusterVersion::REPLICA_READS;
+        let batches = nodes.chunks(if can_batch { nodes.len().max(1) } else { 1 });
+        let calls: Vec<_> = batches.map(|batch| self.trust_batch(batch, skips_bucket_check)).collect();
+        stream::iter(calls).buffered(MAX_CONCURRENT_QUERY_COUNT).concat().await
+    }
+
+    /// Calls each peer once for all of `nodes`, so that an unreachable one costs a single timeout.
+    async fn trust_batch(
+        &self,
+        nodes: &[NodeId],
+        skips_bucket_check: bool,
+    ) -> Vec<Result<usize, TrustDiskError>> {
+        let reads: Vec<_> =
+            nodes.iter().map(|&node| self.read_bucket_evidence(node, skips_bucket_check)).collect();
+        let results: Vec<_> = stream::iter(reads).buffered(MAX_CONCURRENT_NODE_COUNT).collect().await;
+        let has_candidate = results.iter().any(Result::is_ok);
+        let generations = if has_candidate { self.collect_generations(nodes).await } else { BTreeMap::new() };
+        let calls: Vec<_> = (nodes.iter().copied().zip(results))
+            .map(|(node, result)| {
+                let generations = generations.get(&node).cloned().unwrap_or_default();
+                async move { self.send_evidence(node, DiskEvidence { generations, ..result? }).await }
+            })
+            .collect();
+        stream::iter(calls).buffered(MAX_CONCURRENT_NODE_COUNT).collect().await
+    }
+
+    /// Leaves [`DiskEvidence::generations`] empty.
+    async fn read_bucket_evidence(
         &self,
         node: NodeId,
         skips_bucket_check: bool,
-    ) -> Result<usize, TrustDiskError> {
-        let Some(address) = self.node.addresses.find_address(node) else {
-            return Err(TrustDiskError::UnknownNode(node));
-        };
+    ) -> Result<DiskEvidence, TrustDiskError> {
+        self.node.addresses.find_address(node).ok_or(TrustDiskError::UnknownNode(node))?;
         let published_positions =
             match self.position_records.list_published_positions(node, READ_TIMEOUT).await {
                 Err(_) if skips_bucket_check => Vec::new(),
@@ -87,17 +123,38 @@ impl TrustRequester {
                 PublishedGenerations::Unreadable | PublishedGenerations::Absent => None,
             });
         }
-        let (cluster_id, peers) =
-            (self.cluster.descriptor.cluster_id, self.node.addresses.list_peer_addresses(node));
-        let answers = self
-            .node
-            .call_nodes::<Vec<_>>(&peers, &ControlRequest::ListGenerations { cluster_id, node })
-            .await;
-        let evidence = DiskEvidence {
+        Ok(DiskEvidence {
             published_positions: published_positions.iter().map(|record| record.position).collect(),
-            generations: answers.into_iter().flatten().flatten().collect(),
+            generations: Vec::new(),
             published_generations,
-        };
+        })
+    }
+
+    /// Returns the generations of each of `nodes` in the logs of its reachable peers.
+    async fn collect_generations(
+        &self,
+        nodes: &[NodeId],
+    ) -> BTreeMap<NodeId, Vec<(GroupId, MemberGeneration)>> {
+        let cluster_id = self.cluster.descriptor.cluster_id;
+        if let [node] = *nodes {
+            let peers = self.node.addresses.list_peer_addresses(node);
+            let request = ControlRequest::ListGenerations { cluster_id, node };
+            let answers = self.node.call_nodes::<Vec<_>>(&peers, &request).await;
+            return [(node, answers.into_iter().flatten().flatten().collect())].into();
+        }
+        let request = ControlRequest::ListPeerGenerations { cluster_id, nodes: nodes.to_vec() };
+        let answers =
+            self.node.call_members::<GenerationsByNode>(&self.node.addresses.list_nodes(), &request).await;
+        let mut generations = BTreeMap::<_, Vec<_>>::new();
+        for (node, members) in answers.into_iter().flatten().flatten() {
+            generations.entry(node).or_default().extend(members);
+        }
+        generations
+    }
+
+    async fn send_evidence(&self, node: NodeId, evidence: DiskEvidence) -> Result<usize, TrustDiskError> {
+        let address = self.node.addresses.find_address(node).ok_or(TrustDiskError::UnknownNode(node))?;
+        let cluster_id = self.cluster.descriptor.cluster_id;
         let request = ControlRequest::TrustDisk { cluster_id, node, evidence };
         let result = self.node.call_node::<Option<Result<usize, String>>>(&address, &request).await;
         result
@@ -129,18 +186,10 @@ impl DiskTrust {
         }
     }
 
-    /// Returns the generation of `node` in each of this node's logs.
-    pub(crate) async fn list_generations(&self, node: NodeId) -> Vec<(GroupId, MemberGeneration)> {
-        let mut generations = Vec::new();
-        for worker in 0..self.node.get_layout().shard_count {
-            generations.extend(
-                self.node
-                    .workers
-                    .call_worker(worker, |sender| WorkerRequest::ListGenerations(node, sender))
-                    .await,
-            );
-        }
-        generations
+    /// Returns the generation of each of `nodes` in each of this node's logs. A node can have one entry for each worker.
+    pub(crate) async fn list_generations(&self, nodes: Vec<NodeId>) -> GenerationsByNode {
+        let build_request = |sender| WorkerRequest::ListGenerations(nodes.clone(), sender);
+        self.node.workers.call_all(build_request).await.concat()
     }
 
     /// Returns the number of trusted replicas, or the evidence that this directory is outdated.

@@ -22,6 +22,9 @@ use tailwater_types::{
     QuorumTime, ReadPage, RouteMap, SegmentId, Term, VersionRange,
 };
 
+/// The generations that some logs record for each node.
+pub(crate) type GenerationsByNode = Vec<(NodeId, Vec<(GroupId, MemberGeneration)>)>;
+
 /// A request to one worker. The [`Sender`], if there is one, receives the result.
 pub enum WorkerRequest {
     SetMap { map: Arc<ClusterMap>, changed_groups: Arc<[GroupId]>, zones: ZoneMap },
@@ -39,7 +42,7 @@ pub enum WorkerRequest {
     ForceRecovery(GroupId, ForcedEpoch),
     ListReplicaReports(Sender<Vec<ReplicaReport>>),
     ReadUncommittedPage(GroupId, LogIndex, Sender<Option<UncommittedPage>>),
-    ListGenerations(NodeId, Sender<Vec<(GroupId, MemberGeneration)>>),
+    ListGenerations(Vec<NodeId>, Sender<GenerationsByNode>),
     ListTermReports(NodeId, Sender<Vec<(GroupId, TermReport)>>),
     FindSupersededGroup(Vec<(GroupId, MemberGeneration)>, Sender<Option<GroupId>>),
     TrustDisk(Sender<usize>),

@@ -6,6 +6,7 @@ mod restore;
 mod settings;
 mod table;
 mod top;
+mod trust_disk;
 mod wait;
 
 use std::io::Write;
@@ -296,19 +297,27 @@ impl ClusterClient {
     }
 
     fn post_operation(&self, operation: &str, request: Value, timeout: Duration) -> anyhow::Result<Value> {
-        let url = format!("{}/{operation}", self.base_url);
-        let builder = self.agent.post(&url).config().timeout_global(Some(timeout)).build();
-        let result = builder.content_type("application/json").send(request.to_string());
-        Ok(serde_json::from_str(&read_body(result).with_context(|| format!("POST {url} failed"))?)?)
+        self.read_operation_result(operation, self.send_operation(operation, request, timeout))
     }
 
-    fn trust_disk(&self, node: u32, skip_bucket_check: bool) -> anyhow::Result<String> {
-        let response = self.post_operation(
-            "trust-disk",
-            json!({ "node": node, "skip_bucket_check": skip_bucket_check }),
-            REQUEST_TIMEOUT,
-        )?;
-        Ok(format!("Node {node} now votes with {} unverified replicas.", response["replica_count"]))
+    fn send_operation(
+        &self,
+        operation: &str,
+        request: Value,
+        timeout: Duration,
+    ) -> Result<Response<Body>, ureq::Error> {
+        let url = format!("{}/{operation}", self.base_url);
+        let builder = self.agent.post(&url).config().timeout_global(Some(timeout)).build();
+        builder.content_type("application/json").send(request.to_string())
+    }
+
+    fn read_operation_result(
+        &self,
+        operation: &str,
+        result: Result<Response<Body>, ureq::Error>,
+    ) -> anyhow::Result<Value> {
+        let body = read_body(result).with_context(|| format!("POST {}/{operation} failed", self.base_url))?;
+        Ok(serde_json::from_str(&body)?)
     }
 
     fn finalize_upgrade(&self) -> anyhow::Result<String> {
@@ -318,18 +327,6 @@ impl ClusterClient {
             true => format!("The cluster version is already {version}, the newest that its nodes support."),
             false => format!("Raised the cluster version from {previous_version} to {version}."),
         })
-    }
-
-    /// Continues after a refusal, because the other nodes may be a quorum without that one.
-    fn trust_all_disks(&self, skip_bucket_check: bool) -> anyhow::Result<String> {
-        let nodes = self.get_status()?.nodes.into_iter().filter(|node| node.is_reachable);
-        let results: Vec<_> = nodes.map(|node| self.trust_disk(node.id, skip_bucket_check)).collect();
-        anyhow::ensure!(!results.is_empty(), "the node knows no reachable member of a cluster");
-        let is_success = results.iter().all(Result::is_ok);
-        let lines = results.into_iter().map(|result| result.unwrap_or_else(|error| format!("{error:#}")));
-        let output = lines.collect::<Vec<_>>().join("\n");
-        anyhow::ensure!(is_success, "not every disk is trusted:\n{output}");
-        Ok(output)
     }
 
     fn get_status(&self) -> anyhow::Result<ClusterStatus> {

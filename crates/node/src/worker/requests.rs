@@ -43,7 +43,10 @@ impl WorkerRequest {
                 send_reply(sender, shard.read_uncommitted_page(group, after_index));
             }
             Self::ListTermReports(node, sender) => send_reply(sender, shard.list_term_reports(node)),
-            Self::ListGenerations(node, sender) => send_reply(sender, shard.list_generations(node)),
+            Self::ListGenerations(nodes, sender) => {
+                let entries = nodes.into_iter().map(|node| (node, shard.list_generations(node)));
+                send_reply(sender, entries.filter(|(_, members)| !members.is_empty()).collect())
+            }
             Self::FindSupersededGroup(members, sender) => {
                 send_reply(sender, shard.find_superseded_group(&members))
             }

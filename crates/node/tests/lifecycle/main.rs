@@ -25,6 +25,7 @@ mod retention;
 mod sole_voters;
 mod store_binding;
 mod triples;
+mod trust_all_disks;
 mod upgrades;
 mod worker_roles;
 
