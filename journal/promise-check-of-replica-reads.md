@@ -32,11 +32,12 @@ The faults gain a rolling restart with `cluster wait`. `--cuts` drops one node's
 | 8840cca4 | 1105 | `--cuts --nodes 3`, row archive | 331,997 | 60,271 | 5.7 s | Passed |
 | 8840cca4 | 1106 | `--short --cuts --zones --nodes 18` | 86,160 | 26,387 | 4.4 s | Passed |
 | 8840cca4 | 1107 | `--cuts --zones --secure`, upgrade from 0.4 | 319,958 | 57,075 | 5.3 s | Passed |
-| 8840cca4 | 1108 | `--cuts --zones --nodes 5` | @OPS | 88,277 | @DEL | @RES |
+| 8840cca4 | 1108 | `--cuts --zones --nodes 5` | 456,379 | 88,277 | 10.9 s | Passed, with the bursts |
 
 - The three printed failures of the burst were appends of 8 MiB with an answer after 34 s, which is [a known issue](bugs/burst-of-large-appends-exceeds-limits.md).
 - The false alarms were a mistake in the new check before its commit. It timed the sixth to eighth event of a long response from the request, although those wait for the writer. Now only the first event is timed so.
 - The delivery of 9.9 s was at an isolated node, and lasted as long as the cut. Probably that tail was still opening, because open ones ended within 1.5 s [below](#single-experiments).
+  The one of 10.9 s was not examined.
 
 | `tailwater-harness run` | Commit | Seed | Operations | Longest tail delay | Result |
 |---|---|---|---|---|---|
