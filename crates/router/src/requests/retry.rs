@@ -117,6 +117,11 @@ impl Requests {
                 self.credits.release_units(sender, entry, None);
             }
             Reply::ColdPage { page_bytes } => {
+                // The follower has its read index, and its first `Loading` can come after a follower's timeout.
+                if attempt.is_at_follower {
+                    let deadline = attempt.deadline.max(self.now + FIRST_ATTEMPT_TIMEOUT);
+                    self.entries[slot].state = State::InFlight(Attempt { deadline, ..attempt });
+                }
                 self.begin_cold_wait(slot, sender, page_bytes as usize);
             }
             Reply::Applied { outcome, index, feedback } if is_write => {

@@ -226,3 +226,15 @@ fn name_leader_of_route_map_after_read_at_follower() {
     let _tail = open_tail_at_leader(&mut harness, &build_info(1, StreamOffset::ZERO));
     assert_eq!(harness.router.find_hint(GROUP).unwrap().key, "n1");
 }
+
+#[test]
+fn wait_for_cold_page_of_follower_beyond_its_first_timeout() {
+    let mut harness = create_harness();
+    let _read = harness.router.submit_read(build_read(ReadStart::Beginning));
+    let request = harness.take_request();
+    harness.send_reply(&request, Reply::ColdPage { page_bytes: 100 });
+    (0..100).for_each(|_| harness.advance_time(20));
+    assert!(harness.take_requests().is_empty());
+    (0..100).for_each(|_| harness.advance_time(20));
+    assert_eq!(get_target(&harness.take_request()), (LEADER, false));
+}
