@@ -55,14 +55,15 @@ impl StreamService {
     ) -> Result<Response, Problem> {
         let InitialReader { query, deadline, client, .. } = reader;
         let mut search = BoundarySearch::new(reader, &end.info, end.offset, Page::default());
-        let start = deadline.limit_read(search.find_tail_start(length)).await?;
+        // Boxed, because a waiting long-poll holds this future.
+        let start = Box::pin(deadline.limit_read(search.find_tail_start(length))).await?;
         let start_token = end.info.build_token(start);
         let query = ReadQuery { start: ReadStart::At(start_token), ..query.clone() };
         if query.mode == ReadMode::CatchUp {
             let respond = async {
                 self.respond_with_page(&query, search.read_first_page(start).await?, end.offset, client).await
             };
-            return deadline.limit_read(respond).await;
+            return Box::pin(deadline.limit_read(respond)).await;
         }
         drop(search);
         let mut response = self.serve_read(&query, deadline, client).await?;
