@@ -143,6 +143,10 @@ impl Assessor {
             .take_if(|slowness| !may_eject(*slowness) || self.stable_time >= self.probation)
             .is_some()
         {
+            // The cluster needed the node, which says nothing about the probation's length.
+            if self.stable_time < self.probation {
+                self.probation /= PROBATION_FACTOR;
+            }
             self.stable_time = Duration::ZERO;
         } else if self.ejection.is_none() && self.stable_time >= PROBATION_DECAY_TIME {
             (self.probation, self.stable_time) = (self.probation / PROBATION_FACTOR, Duration::ZERO);
@@ -223,6 +227,18 @@ mod tests {
             assert_eq!(run_steps(&mut assessor, &fast, 60), None);
             run_steps(&mut assessor, &fast, 400);
         }
+    }
+
+    #[test]
+    fn keep_probation_short_after_ejections_that_the_cluster_has_ended() {
+        let (mut assessor, slow, fast) =
+            (Assessor::default(), build_health(&[true; 3]), build_health(&[false; 3]));
+        for _ in 0..3 {
+            assert_eq!(run_steps(&mut assessor, &slow, 10), Some(Impairment::Slow(Slowness::Severe)));
+            assert_eq!(assessor.assess_health(std::slice::from_ref(&slow), |_| false, STEP), None);
+        }
+        assert_eq!(run_steps(&mut assessor, &slow, 1), Some(Impairment::Slow(Slowness::Severe)));
+        assert_eq!(run_steps(&mut assessor, &fast, 60), None);
     }
 
     #[test]
