@@ -29,6 +29,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// For a request that lists every object, or uploads the uncheckpointed part of every log.
 const BULK_REQUEST_TIMEOUT: Duration = Duration::from_mins(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const STATUS_RETRY_COUNT: usize = 3;
+/// Outlasts a transfer of leadership and its report.
+const STATUS_RETRY_DELAY: Duration = Duration::from_millis(300);
 
 /// Arguments of `tailwater cluster`.
 #[derive(clap::Args)]
@@ -196,7 +199,7 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
         }
         Operation::Status { json: true } => serde_json::to_string_pretty(&client.get_status()?)?,
         Operation::Status { json: false } => {
-            let status = client.get_status()?;
+            let status = client.get_confirmed_status()?;
             writeln!(std::io::stdout(), "{}", format_status(&status))?;
             let (missing_count, total_count) =
                 (status.groups_total - status.groups_available, status.groups_total);
@@ -331,6 +334,19 @@ impl ClusterClient {
 
     fn get_status(&self) -> anyhow::Result<ClusterStatus> {
         self.get_json("status")
+    }
+
+    /// Asks again if groups are not available, because a group whose leadership moves can be in no node's report.
+    fn get_confirmed_status(&self) -> anyhow::Result<ClusterStatus> {
+        let mut status = self.get_status()?;
+        for _ in 0..STATUS_RETRY_COUNT {
+            if status.groups_available == status.groups_total || !status.remedies.is_empty() {
+                break;
+            }
+            std::thread::sleep(STATUS_RETRY_DELAY);
+            status = self.get_status()?;
+        }
+        Ok(status)
     }
 
     fn get_json<T: serde::de::DeserializeOwned>(&self, resource: &str) -> anyhow::Result<T> {
