@@ -1364,3 +1364,6 @@ The simulator's checks, the fault harness, the promise check and the load genera
 | `test_read_excludes_value_of_cancelled_task_group_body`, an expected failure, became `test_refuse_continuation_beside_producer_that_misses_its_cancellation` | It required the opposite of `test_read_beside_stalled_running_producer` for the same calls. The new test checks that the value is not stored twice, after four kinds of cancellation |
 | The upgrade test starts from release 0.4, and checks follower reads and `form-triples` instead of a feed of deleted samples | Feeds are older than the new baseline, and the recorded load still checks one in every step. The check of archived samples, the faults, the seed and the timeouts are the same |
 | `exclude_the_append_of_a_killed_command_in_the_next_append_command` became `..._in_an_append_command_with_fence` | The default barrier [starved other producers](bugs/automatic-barriers-starve-producers.md). The test makes the same checks with `--fence`, and expects no barrier without it |
+
+`archive-churn` seed 13 of c81e9a02 reported unsaved bytes as a leak, 120 s after its faults. A single voter with a budget of 3.6 KB and a store latency of up to 417 ms was erasing 1,193 objects, and that round, whose
+deadline was seven days, ended after 180 s. So if a round still replaces objects in the last 10 s of the 120, that check and the one for unreferenced objects get 240 s more. All other conditions keep their 120 s.

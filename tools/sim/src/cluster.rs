@@ -27,6 +27,8 @@ use crate::workloads::{append_to_every_stream, read_back_every_stream};
 
 /// How long any step of recovery may take once faults have stopped.
 pub(crate) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+const ERASURE_ROUND_TIMEOUT: Duration = Duration::from_secs(240);
+const ERASURE_PROGRESS_WINDOW: Duration = Duration::from_secs(10);
 
 pub(crate) struct Cluster {
     pub settings: Settings,
@@ -252,10 +254,37 @@ impl Cluster {
         self.clients_ended.raise();
         join_tasks(&self.client_tasks, "clients").await;
         append_to_every_stream(self).await;
-        wait_until("recovery", RECOVERY_TIMEOUT, || self.invariants.check_settled(self)).await;
+        self.wait_until_settled().await;
         read_back_every_stream(self).await;
         self.streams.borrow().iter().for_each(|stream| stream.model.borrow().check_records());
         self.list_serving_processes().iter().for_each(|process| count_product_paths(process));
+    }
+
+    /// With tiny budgets and a slow store, an erasure round can still advance at the end of [`RECOVERY_TIMEOUT`]. Only the
+    /// checks for unsaved bytes and unreferenced objects then get [`ERASURE_ROUND_TIMEOUT`] more.
+    async fn wait_until_settled(&self) {
+        let last_window_time = Instant::now() + RECOVERY_TIMEOUT - ERASURE_PROGRESS_WINDOW;
+        let (mut previous_erased_count, mut has_settled) = (None, false);
+        let check_recovery = || {
+            let result = self.invariants.check_settled(self);
+            has_settled = result.is_ok();
+            if has_settled || Instant::now() < last_window_time {
+                return result;
+            }
+            let erased_count = self.count_erased_objects();
+            let is_erasing = erased_count > *previous_erased_count.get_or_insert(erased_count);
+            if is_erasing { self.invariants.check_settled_during_erasure(self) } else { result }
+        };
+        wait_until("recovery", RECOVERY_TIMEOUT, check_recovery).await;
+        if !has_settled {
+            wait_until("erasure", ERASURE_ROUND_TIMEOUT, || self.invariants.check_settled(self)).await;
+        }
+    }
+
+    fn count_erased_objects(&self) -> u64 {
+        let processes = self.list_serving_processes();
+        let counters = processes.iter().flat_map(|process| process.get_node().list_tiering_counters());
+        counters.filter(|(name, ..)| *name == "erased_objects").map(|(.., count)| count).sum()
     }
 }
 

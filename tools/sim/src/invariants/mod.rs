@@ -96,7 +96,19 @@ impl Invariants {
     }
 
     pub fn check_settled(&self, cluster: &Cluster) -> Result<(), String> {
-        let state = ClusterState::collect(cluster)?;
+        self.check_settled_state(cluster, ClusterState::collect(cluster)?)
+    }
+
+    /// Like [`Self::check_settled`], but a running erasure round's entries may await their checkpoint, and its objects their
+    /// commit or deletion.
+    pub fn check_settled_during_erasure(&self, cluster: &Cluster) -> Result<(), String> {
+        self.check_settled_state(
+            cluster,
+            ClusterState { is_erasing: true, ..ClusterState::collect(cluster)? },
+        )
+    }
+
+    fn check_settled_state(&self, cluster: &Cluster, state: ClusterState) -> Result<(), String> {
         self.0.borrow_mut().iter_mut().try_for_each(|invariant| invariant.check_settled(cluster, &state))
     }
 }
@@ -111,11 +123,12 @@ struct ReplicaState {
 struct ClusterState {
     nodes: Vec<(Rc<Process>, Rc<Sample>)>,
     groups: BTreeMap<GroupId, Vec<ReplicaState>>,
+    is_erasing: bool,
 }
 
 impl ClusterState {
     fn collect(cluster: &Cluster) -> Result<Self, String> {
-        let mut state = Self { nodes: Vec::new(), groups: BTreeMap::new() };
+        let mut state = Self { nodes: Vec::new(), groups: BTreeMap::new(), is_erasing: false };
         for machine in cluster.list_machines() {
             let node = machine.id;
             let process =

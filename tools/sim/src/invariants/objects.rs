@@ -60,7 +60,7 @@ impl Invariant for Objects {
                 .chain(dead_tables);
             referenced_paths.extend(tables.map(|table| format_object_path(cluster_id, group, table.key)));
         }
-        if cluster.settings.node.lifecycle.gc_interval < RECOVERY_TIMEOUT {
+        if cluster.settings.node.lifecycle.gc_interval < RECOVERY_TIMEOUT && !state.is_erasing {
             require!(bucket.pending_puts.is_empty(), "PUTs are in flight: {:?}", bucket.pending_puts);
             let prefix = Path::from(cluster_id.to_string());
             let other_paths: Vec<_> = (bucket.objects.keys())

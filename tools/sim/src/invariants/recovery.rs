@@ -45,7 +45,8 @@ impl Invariant for Recovery {
             }
             for shard in &stats.shards {
                 require!(
-                    shard.subscription_count + shard.log_bytes + shard.unsaved_bytes == 0,
+                    shard.subscription_count + shard.log_bytes == 0
+                        && (shard.unsaved_bytes == 0 || state.is_erasing),
                     "node {node} leaks {shard:?}"
                 );
             }
