@@ -175,6 +175,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Bugs found by simulation](bugs-found-by-simulation.md) | Symptoms, causes and fixes |
 | [Bugs found by fault tests](bugs-found-by-fault-tests.md) | The same for real processes |
 | [A second check of the promises](promise-check.md) | Each promise with its result, and the defects that the check detects |
+| [Checking the promises at followers](promise-check-of-replica-reads.md) | Reads and tails at every replica under faults, planted bugs, tickets and draining stops |
 | [Review of identity and ownership](identity-review.md) | Operator mistakes on real processes: what held, and what was fixed |
 | [Changes to fault tests](test-changes.md) | Whether each changed test is as strict as before |
 | [Phases of a node](node-phases.md) | Why `Node` became three phases and twenty services, and how its behaviour was compared |
