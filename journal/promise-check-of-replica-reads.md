@@ -47,6 +47,7 @@ The faults gain a rolling restart with `cluster wait`. `--cuts` drops one node's
 | 6 nodes, 5 replicas, ten kinds of faults | 8840cca4 | 1204 | 136,967 | 4.4 s | Passed |
 
 That node was ejected as slow four times in 28 s. Other faults ended the first three ejections after 0.8 to 5 s, yet each quadrupled its probation, to 320 s. Release 0.4 has the same rule.
+5ef9c831 changes it, and that seed was not run again.
 
 ## Planted bugs
 
@@ -75,4 +76,5 @@ These used real processes, and are not committed.
 Two lesser finds came from those:
 
 - During ordinary transfers of leadership, `cluster wait` often printed "1 groups are not available", for which `cluster status` exits with 1. 189 calls of `status` after a restart of an idle cluster did not show it.
+  Since a60fcae5, `status` asks again before it fails.
 - `cluster status` [exits with 0 at a node without a cluster](bugs/status-succeeds-without-cluster.md).

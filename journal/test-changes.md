@@ -1362,8 +1362,34 @@ The simulator's checks, the fault harness, the promise check and the load genera
 | Five tests read the text of `cluster status` without expecting exit code 0 | It now fails while groups are unavailable, which `fail_with_cause_beside_stopped_nodes` checks |
 | Six Python tests and the driver of `tests/producers` close their client with `timeout_seconds=0`, and four of the tests expect `values_not_stored` | They relied on `close` to abandon stalled values, for which it now waits |
 | `test_read_excludes_value_of_cancelled_task_group_body`, an expected failure, became `test_refuse_continuation_beside_producer_that_misses_its_cancellation` | It required the opposite of `test_read_beside_stalled_running_producer` for the same calls. The new test checks that the value is not stored twice, after four kinds of cancellation |
-| The upgrade test starts from release 0.4, and checks follower reads and `form-triples` instead of a feed of deleted samples | Feeds are older than the new baseline, and the recorded load still checks one in every step. The check of archived samples, the faults, the seed and the timeouts are the same |
+| The upgrade test starts from release 0.4, and also checks follower reads and `form-triples` | Those are the features of its new version. The check of archived samples, the faults, the seed and the timeouts are the same |
 | `exclude_the_append_of_a_killed_command_in_the_next_append_command` became `..._in_an_append_command_with_fence` | The default barrier [starved other producers](bugs/automatic-barriers-starve-producers.md). The test makes the same checks with `--fence`, and expects no barrier without it |
 
 `archive-churn` seed 13 of c81e9a02 reported unsaved bytes as a leak, 120 s after its faults. A single voter with a budget of 3.6 KB and a store latency of up to 417 ms was erasing 1,193 objects, and that round, whose
 deadline was seven days, ended after 180 s. So if a round still replaces objects in the last 10 s of the 120, that check and the one for unreferenced objects get 240 s more. All other conditions keep their 120 s.
+
+### Verdicts
+
+An independent tester (a model) read the changes to existing tests, the harness, the simulator and the load generator, from 5b9a81a1 to b0611bd0. Changes that only add tests or follow a signature are not listed.
+
+| Change | Verdict |
+|---|---|
+| The text of `cluster status` | **Weaker, and restored** (939b17b4). Any exit code passed, also where all groups are available. The tests now expect the code that the printed counts imply |
+| The upgrade test's new baseline | **Weaker, and restored** (95ebfcb9). It no longer deleted streams that the previous release had written and archived, or created and deleted a feed among mixed releases |
+| The load generator returns tickets, avoids draining nodes, and delays idle readers by up to 3-10 s | **A lighter reconnection,** like that of all three clients. Its checks are the same. A figure for other clients needs the generator of release 0.4 |
+| The receipt cache answers recent retries in the harness and the promise check | They reach stored receipts less often, mainly after restarts. The simulator has tiny caches, and requires both paths |
+| `return_original_offset_for_retry_after_tiering` | Stricter. The 503 and all 300 stored receipts are still checked, after the restart |
+| `deliver_live_stream_while_the_store_withholds_a_cold_one` | As strict. The wait establishes its premise at every replica |
+| `serve_remaining_tails_while_stopping_node_ends_others` | As strict. Its assertions and limits are the same |
+| `keep_the_lowest_rate_before_a_distant_deadline` and `charge_a_response_for_all_its_tails` expect 1,500 tails a second | As strict: a range of 200, and exact counts. `end_tails_at_an_even_rate_until_the_deadline` covers a rate that a deadline raises |
+| `stop_before_invalid_text_and_withhold_closure` checks a predicate instead of the framing | As strict together with `switch_to_base64_after_invalid_text` |
+| `run_with_other_prefix` removes `last-address` | As strict. It keeps the fault's premise |
+| The router's model has subscriptions at each node | Stricter. The earlier seeds still run without replica reads, and no node may keep a subscription |
+| The swarm draws two more faults and the layout | Its checks are stricter. Seeds have other schedules, and half of them ask for triples |
+| "Only the leader proposes" is judged at the node's next sample | Stricter about recovered groups. It misses a process that ends before that sample. Release 0.4 had no such check |
+| Python's `close(timeout_seconds=0)`, the replaced expected failure, and `append --fence` | As strict or stricter. Release 0.4 sent no barrier from `append` either |
+| The TypeScript manifests are compared in more fields | Stricter |
+| The simulator's last check waits for a running erasure round | **As strict about leaks, but not about time, and not restored.** Every condition must still hold in the end, and the manual gives a round no limit of 120 s. But a round may now be three times as slow, and any node's erasure extends both checks for all groups. Counting each group's progress would narrow that |
+
+That tester also [extended the promise check](promise-check-of-replica-reads.md), which CI runs with more lifecycles and the same faults. A full run's seed now gives another schedule, with a rolling restart.
+Its `deadlines` check counts reads too. `answer_time` now times only the first event of an SSE response, which changes nothing for the earlier responses of at most 4 s.
