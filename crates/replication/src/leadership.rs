@@ -9,7 +9,9 @@ use rand::{Rng, SeedableRng};
 use tailwater_raft::{get_members, has_quorum, is_member, is_voter};
 use tailwater_types::{Fitness, GroupId, LogIndex, NodeId, RaftBody, RaftMessage, Term, VotePhase};
 
-use crate::config::{GROUP_HEARTBEAT_INTERVAL, GROUP_TIMEOUT, HEARTBEAT_PHASE_COUNT};
+use crate::config::{
+    GROUP_HEARTBEAT_INTERVAL, GROUP_TIMEOUT, HEARTBEAT_PHASE_COUNT, NODE_HEARTBEAT_INTERVAL, NODE_TIMEOUT,
+};
 use crate::group::{Context, Group};
 
 /// The live voters of a leaderless group campaign one after another, this far apart.
@@ -29,7 +31,7 @@ const MAX_BACKLOG_SILENCE: Duration = Duration::from_secs(10);
 
 const _: () = assert!(MIN_CAMPAIGN_BACKOFF.as_millis() <= MAX_CAMPAIGN_BACKOFF.as_millis());
 // A starting replica receives a heartbeat from each live node before it campaigns.
-const _: () = assert!(crate::config::NODE_HEARTBEAT_INTERVAL.as_millis() < STARTUP_DELAY.as_millis());
+const _: () = assert!(NODE_HEARTBEAT_INTERVAL.as_millis() < STARTUP_DELAY.as_millis());
 const _: () = assert!(TRANSFER_TIMEOUT.as_millis() < GROUP_TIMEOUT.as_millis());
 const _: () = assert!(GROUP_TIMEOUT.as_millis() < MAX_BACKLOG_SILENCE.as_millis());
 
@@ -125,6 +127,9 @@ impl Group {
             return;
         }
         let mut new_response = None;
+        if is_current && matches!(message.body, RaftBody::VoteRequest { phase: VotePhase::PreVote, .. }) {
+            self.suspect_nearly_silent_leader(context);
+        }
         match &mut message.body {
             RaftBody::StateCheck(message) => return self.handle_state_check(from, *message, context),
             &mut RaftBody::SubscriberQuery { query_id, stream_id } => {
@@ -227,6 +232,17 @@ impl Group {
         if has_new_vote && self.replica.get_leader().is_none() {
             let timeout = VOTE_TIMEOUT * (1 + self.timers.campaign_count.min(8) / 2);
             self.timers.set_deadline(now + context.health.add_disk_delay(timeout), true);
+        }
+    }
+
+    /// A peer whose last message from the leader was slightly older times out first. Refusing its pre-vote would delay the
+    /// election by [`CAMPAIGN_STAGGER`].
+    fn suspect_nearly_silent_leader(&mut self, context: &Context) {
+        if let Some(leader) = self.replica.get_leader().filter(|_| !self.replica.is_leader())
+            && context.health.get_silence(leader, context.now) > NODE_TIMEOUT - NODE_HEARTBEAT_INTERVAL
+            && !context.health.has_backlog(leader, context.now)
+        {
+            self.handle_node_failure(leader, context);
         }
     }
 
@@ -381,7 +397,7 @@ impl Group {
         // A connection that closed may be open again at once, so only silence counts here.
         let is_responsive = |node| {
             node == own_node
-                || context.health.get_silence(node, now) <= crate::config::NODE_TIMEOUT
+                || context.health.get_silence(node, now) <= NODE_TIMEOUT
                 || context.health.has_backlog(node, now)
         };
         if context.get_fitness() == Fitness::Fit {

@@ -199,3 +199,19 @@ fn transfer_leadership_when_hot_reads_of_peers_are_fast_again() {
     }
     assert!(cluster.find_leader(&[2, 3]).is_some());
 }
+
+#[test]
+fn elect_first_candidate_that_times_out_shortly_before_its_voter() {
+    for first_node in [2, 3] {
+        let mut cluster = TestCluster::create();
+        cluster.advance_time(Duration::from_secs(1));
+        cluster.append_bytes(1, 0, 10);
+        cluster.drop_packets(move |packet| packet.source == 1 && packet.destination == first_node);
+        cluster.advance_time(Duration::from_millis(40));
+        // The round of a read is the last message, and leaves the logs equal.
+        cluster.read_stream(1, false);
+        cluster.isolate_node(1);
+        let duration = cluster.wait_until(|cluster| cluster.find_leader(&[2, 3]).is_some());
+        assert!(duration <= Duration::from_millis(760), "node {first_node}: {duration:?}");
+    }
+}
