@@ -158,6 +158,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [The peak with faults](peak-with-faults.md) | Thirty minutes on 48 small machines: a collapse, its three causes, and a second run |
 | [The peak of release 0.4](peak-of-release-0.4.md) | Where the time goes after peers take turns, restarts and single requests beside 0.3, and the missed goals |
 | [The peak with faults, in release 0.4](peak-with-faults-of-release-0.4.md) | Thirty minutes on 48 machines, with whole zones restarting |
+| [The restart and a zone's loss at the peak](restart-at-the-peak.md) | Planned stops, tails at replicas, tickets and triples on 48 machines, beside release 0.4 |
 | [Time profile](time-profile.md) | Where the time goes at the peak of release 0.3, in a rolling restart, and with single requests |
 | [Time profile of release 0.4](time-profile-of-release-0.4.md) | The peak beside a program that only moves and syncs its bytes, with triples, on 168 machines and in a restart |
 | [Three small nodes](small-cluster-runs.md) | Every run of the small cluster, with its target |

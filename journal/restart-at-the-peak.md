@@ -10,6 +10,50 @@ This has the runs that answer [the questions](planned-stops.md#questions-for-48-
 No machine was left out or replaced. Each version has its own generator. In a power loss, the zone is first cut off, so it is silent, and starts again after 45 s without its freshness markers.
 Latencies are those of deliveries, by the second of their completion, and figures are single runs.
 
+## Results
+
+These are of 8840cca4 and 5b9a81a1, which is release 0.4, on one set of machines. **The hosts were quiet: they stole 4-6%.** No run had a violation or a failed write, and no follower dropped its subscriptions.
+
+| Phase | Build | Seconds | p50 | p99 | p99.99 | Slowest |
+|---|---|---|---|---|---|---|
+| No fault | 8840cca4 | 50 | 17 ms | 63 ms | 166 ms | 385 ms |
+| | 5b9a81a1 | | 21 ms | 68 ms | 182 ms | 305 ms |
+| A restart by zones, with `cluster wait` | 8840cca4 | 179 | 21 ms | **71 ms** | **174 ms** | 412 ms |
+| The same, with a pause of 15 s instead | 5b9a81a1 | 99 | 30 ms | 212 ms | 4.7 s | 11.1 s |
+| Each zone as soon as the previous one is ready | 8840cca4 | 144 | 21 ms | **78 ms** | 233 ms | **631 ms** |
+| | 5b9a81a1 | 55 | 38 ms | 506 ms | 4.0 s | 5.8 s |
+| The same, and six generators time out after 200 ms | 8840cca4 | 180 | 19 ms | **79 ms** | 236 ms | **541 ms** |
+| A zone has no power for 45 s, and returns | 8840cca4 | 110 | 18 ms | **89 ms** | **1.0 s** | 1.9 s |
+| | 5b9a81a1 | | 23 ms | 255 ms | 3.9 s | 6.4 s |
+
+The new restart takes two to three times as long, which by itself lowers its percentiles, but not its slowest delivery. The new generator also reconnects more lightly, as the clients now do: it returns tickets and delays idle readers.
+So the table compares releases with their clients, and not servers alone. Release 0.4 refused 84,000 reads in its paused restart. It did not run with short timeouts here, where it [collapsed](bugs/short-timeouts-collapse-a-restart.md) on noisier hosts.
+
+`floor`'s best row had a p50 of 8.9 and 9.1 ms and a p99 of 28 and 30 ms on these machines. **Without a fault, Tailwater is thus 1.9 and 2.2 times the limit,** and misses the goal of 1.5.
+
+## Where the time goes
+
+| Means over the nodes | No fault | The same, 5b9a81a1 | Restart | The same, 5b9a81a1 |
+|---|---|---|---|---|
+| An append in its node | 7.0 ms | 9.0 ms | 8.5 ms | 17.6 ms |
+| Of that, between workers or nodes | 1.5 ms | 1.8 ms | 2.0 ms | 7.2 ms |
+| Of that, the commit | 5.5 ms | 7.1 ms | 6.4 ms | 10.0 ms |
+| That time on half of the nodes, on 90%, and on the last | 6.3, 8.2, 17.2 ms | 8.8, 12.1, 14.6 ms | 8.3, 10.4, 13.9 ms | 15, 27, 52 ms |
+| Tailwater's CPU time | 0.64 cores | 0.65 | 0.67 | |
+| Idle, of two cores | 0.68 | 0.54 | 0.63 | 0.48 |
+| The workers wait for a CPU | 0.43 | 0.53 | | |
+| TCP segments a second | 30,900 | 38,800 | | |
+
+A sync takes 0.7 ms, and a delivery 0.2 ms. The other 10 ms of the median are the generator's batch, the network and unread sockets. The last nodes are the slower machines: a node's time correlates with its stolen time by 0.8.
+Triples saved packets, and not Tailwater's own CPU time. The fullest node held 94,000 tails in the restart, and none exceeded 1.2 GiB.
+
+## What stands in the way
+
+- **Noisy hosts have not been measured again.** The changes of the next section came from such a run, and the results above from quiet hosts. Their effects are not known apart.
+- A slow machine leaves its triple with two good ones. While one of those is away, the last leads everything, and saturates.
+- A saturated leader sends a returning node its log at only 3 MB/s.
+- Readers without tickets still [wait for their signature checks](resume-tickets.md#what-remains), and clients of release 0.4 were not run at the peak.
+
 ## The first runs: slow machines in triples
 
 These are of 9a02c4a4. **The hosts were noisy:** they stole 14% on average, and over half of five machines' time. No run had a violation or a failed write, and no follower dropped its subscriptions in the power loss.

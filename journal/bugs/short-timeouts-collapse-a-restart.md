@@ -1,6 +1,6 @@
 # Clients with a short timeout collapse a rolling restart at the peak
 
-**Status: open.** The fix below helps in an overload of writes alone. A restart at the peak [still collapses](#what-remains), and so does a cluster beside clients that ignore `Retry-After`. No acknowledged byte was lost or wrong.
+**Status: open.** The fix below helps in an overload of writes alone. With planned stops and this release's clients, a restart at the peak [no longer collapsed](../restart-at-the-peak.md#results), in one run on quiet hosts. That avoids the overload, and does not bound [the repeated tails](#what-remains) in one. A cluster beside clients that ignore `Retry-After` still collapses. No acknowledged byte was lost or wrong.
 
 **Found by** a [run of the peak](../peak-of-release-0.4.md) on 48 machines of two cores, whose hosts stole a sixth of the CPU time. Six of the 24 generators were those of 61ca79ea, with `--request-timeout 200ms`.
 They repeat a write or a waiting read on another node after that time.
