@@ -66,7 +66,7 @@ which is worse than keeping a copy. `purge` does that on request, and the manual
 - A finite read, a page or a request for metadata of an open stream records its name in the client, which keeps at least the last 4,096. A finite read or page that reaches the tail also records its end in the handle.
 - A live read that starts at the handle's recorded end [advances it](bugs/stale-read-after-live-read.md).
 - A producer takes both records with its first value. A closure takes none. If the producer fails or is cancelled before its first append, it puts them back.
-- With the handle's record, it waits up to the retry timeout for the values that the process's other producers of that stream had received by then. With either record, it then looks up the barrier index, and raises it if it is below 32.
+- With the handle's record, it waits up to the retry timeout for the values that the process's other producers of that stream had received by then. It omits those of another incarnation, and those that [still await their own barrier with another first value](bugs/automatic-barriers-starve-producers.md#concurrent-continuations). With either record, it then looks up the barrier index, and raises it if it is below 32.
 - If the handle's record is of this incarnation and before the barrier's tail, it reads at most as many bytes from there as its first append has. It fails if one is a prefix of the other. JSON is compared as whole messages.
 
 ## Tests

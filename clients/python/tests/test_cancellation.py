@@ -95,7 +95,7 @@ async def test_exclude_cancelled_append(
     assert await read_text(other_stream) == ""
 
 
-async def read_during_delay(read: Awaitable[str], transport: GatedTransport) -> str:
+async def read_during_delay(read: Awaitable[str | None], transport: GatedTransport) -> str | None:
     """A read that does not wait for the delayed request returns before its release."""
     task = asyncio.ensure_future(read)
     await asyncio.wait([task], timeout=0.3)
@@ -660,6 +660,41 @@ async def test_refuse_continuation_beside_producer_that_misses_its_cancellation(
         await read_during_delay(stream.create_producer().append("submitted rest"), transport)
     await producer.flush()
     assert await read_text(stream) == "submitted"
+
+
+@pytest.mark.parametrize(("value", "expected_text"), [("b", "ba"), ("ab", "a")])
+async def test_wait_only_for_unsent_value_that_continuation_repeats(
+    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport, value: str, expected_text: str
+) -> None:
+    for stream in handles:
+        await read_text(stream)
+    transport.is_delayed = lambda request: "stream-barrier" in request.headers
+    other_append = asyncio.create_task(handles[0].create_producer().append("a"))
+    await transport.arrival.wait()
+    append = handles[1].create_producer().append(value)
+    if value == "b":
+        await append
+        transport.release.set()
+    else:
+        with pytest.raises(TailwaterError, match="stale_read"):
+            await read_during_delay(append, transport)
+    await other_append
+    assert await read_text(handles[1]) == expected_text
+
+
+async def test_continue_beside_stalled_producer_of_deleted_stream(
+    handles: tuple[AsyncStream, AsyncStream], transport: GatedTransport, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(RUNNING_TIMEOUT_PATH, 0)
+    old_append, stream = asyncio.create_task(handles[0].create_producer().append("a")), handles[1]
+    await transport.arrival.wait()
+    await stream.delete()
+    await stream.create()
+    await read_text(stream)
+    await stream.create_producer().append("a")
+    transport.release.set()
+    with pytest.raises(TailwaterError, match="stream_recreated"):
+        await old_append
 
 
 async def test_refuse_blocking_continuation_beside_blocked_producer(

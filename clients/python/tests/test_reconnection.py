@@ -7,6 +7,7 @@ import math
 import subprocess
 import time
 from collections.abc import AsyncIterator, Callable
+from itertools import pairwise
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -184,3 +185,15 @@ async def test_resume_at_other_nodes_with_ticket(tmp_path: Path) -> None:
         for url in urls[1:]:
             headers = {"Authorization": f"Bearer {admin_token}"}
             assert b"tickets_accepted_total 1\n" in fetch_body(f"{url}/metrics", headers=headers)
+
+
+async def test_open_burst_of_readers_in_several_iterations() -> None:
+    node, read_counts = MockNode(*["close"] * 1000), [0]
+    async with node.create_client() as client:
+        readers = asyncio.gather(*(consume_reader(READERS[0](client)) for _ in range(1000)))
+        while not readers.done():
+            await asyncio.sleep(0)
+            read_counts.append(len(node.reads))
+        await readers
+    assert read_counts[-1] == 1000
+    assert max(later - earlier for earlier, later in pairwise(read_counts)) <= 128

@@ -22,8 +22,12 @@ import {
 import { watchSources } from "./unconfirmed-values.js";
 
 const COMMA = ",".charCodeAt(0);
+const JSON_FRAMING_BYTES = Array.from("[] \t\r\n", (character) => character.charCodeAt(0));
 /** Each barrier costs every running producer a round trip, so an unbounded number would starve a distant one. */
 const MAX_AUTOMATIC_BARRIER_INDEX = 32;
+
+/** For each producer whose first value awaits its barrier, the comparison key of that value. */
+const unsentKeys = new WeakMap<AppendSource, Uint8Array>();
 
 /** Returns the check that must precede `append`, the first of its producer, or `undefined` if no read has preceded it. */
 export function fenceAfterRead(append: Append): (() => Promise<void>) | undefined {
@@ -31,26 +35,47 @@ export function fenceAfterRead(append: Append): (() => Promise<void>) | undefine
   const read = source.connection.takeFiniteRead();
   if (!read) return undefined;
   const [name, { endpoints }] = [getStoredName(source.name), source.connection.transport];
+  const key = buildComparisonKey(append);
+  unsentKeys.set(source, key);
   // Their callers may have stopped waiting for them, and a barrier would only make them send their values again.
   const waitForOthers = watchSources(
     (other) =>
       other !== source &&
       getStoredName(other.name) === name &&
       mayShareIncarnation(source, other) &&
-      other.connection.transport.endpoints.sharesUrl(endpoints),
+      other.connection.transport.endpoints.sharesUrl(endpoints) &&
+      mayRepeatValues(key, other),
   );
   return async () => {
     try {
       await source.completeBinding();
-      // Only the comparison needs their values, and waiting for them would serialize concurrent producers.
+      // Only the comparison needs their values.
       if (read.endOffset) await waitForOthers(source.signal);
       await excludeUnreadAppends(append, read.endOffset);
     } catch (error) {
       // The next producer may continue from the same read.
       source.connection.restoreFiniteRead(read.endOffset);
       throw error;
+    } finally {
+      unsentKeys.delete(source);
     }
   };
+}
+
+/** If one body repeats the start of another, then one key is a prefix of the other, in any JSON format. */
+function buildComparisonKey({ source, content }: Append): Uint8Array {
+  const body = encodeContents([content]);
+  const isJson = isJsonType(source.headers["Content-Type"] ?? "");
+  return isJson ? body.filter((byte) => !JSON_FRAMING_BYTES.includes(byte)) : body;
+}
+
+/**
+ * A producer that has sent nothing stores its first value first, so only that can follow the read. Waiting for one with
+ * another value would serialize concurrent continuations.
+ */
+function mayRepeatValues(key: Uint8Array, other: AppendSource): boolean {
+  const otherKey = unsentKeys.get(other);
+  return !otherKey || sharesStart(key, otherKey, false);
 }
 
 function mayShareIncarnation(first: AppendSource, second: AppendSource): boolean {

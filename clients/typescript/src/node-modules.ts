@@ -40,6 +40,7 @@ export interface NodeModules {
       check(address: string, family: string): boolean;
     };
   };
+  "timers/promises": { setImmediate(): Promise<void> };
   worker_threads: { Worker: new (source: string, options: object) => NodeWorker };
 }
 

@@ -109,6 +109,7 @@ class Reader {
     for (;;) {
       const kind = this.#selectKind(live);
       const hasEvents = kind === "sse" || kind === "shared";
+      if (kind === "sse" && hasNodeModules) await connection.transport.waitForOpeningTurn(signal);
       const endpoint = this.#selectEndpoint(kind);
       let [isSent, hasProgress] = [false, false];
       try {

@@ -6,6 +6,7 @@ import { buildResponseError, isNetworkError, ResponseError } from "./errors.js";
 import { type HttpOptions, type HttpResponse, normalizeHeaderValue, sendWithFetch } from "./http.js";
 import { LiveModeSelector } from "./live-mode.js";
 import { canUseNodeHttp, mustBypassProxy, sendWithNodeHttp } from "./node-http.js";
+import { loadNodeModule } from "./node-modules.js";
 import { type ClientOptions, type ConnectionState, DEFAULT_IDLE_TIMEOUT_MS } from "./options.js";
 import { buildSegmentCountHeader } from "./protocol.js";
 import { RecentMap } from "./recent-map.js";
@@ -14,6 +15,7 @@ import { RouteTable } from "./routes.js";
 import { IS_BROWSER, IS_WORKERD, isFetchBuffered } from "./runtime.js";
 import { SetMap } from "./set-map.js";
 import { SharedReads } from "./shared-reads.js";
+import { raceWithSignal } from "./signals.js";
 
 export interface HttpRequest {
   method: string;
@@ -33,6 +35,8 @@ const MAX_UPLOAD_FACTOR = 8;
 /** The growth of a buffered download's timeout. The aborted attempts then take less than the successful one may. */
 const DOWNLOAD_FACTOR = 4;
 const BUSY_REQUEST_COUNT = 8;
+/** The number of event streams that open in one iteration of the event loop of Node.js. */
+const OPENING_BATCH_SIZE = 128;
 const MAX_RECENT_READ_COUNT = 4096;
 /** A stream's handle keeps its own ticket, so this only limits which tickets a new handle can find. */
 const MAX_RECENT_TOKEN_COUNT = 256;
@@ -73,6 +77,9 @@ export class Transport {
   /** Set by the first burst of hundreds of appends. Until then, a thread would not be worth its memory. */
   prefersWorker = false;
   #requestCount = 0;
+  #openingCount = 0;
+  /** Resolves when the last batch of event streams may open. */
+  #openingTurn: Promise<void> = Promise.resolve();
   readonly #ticketsByToken = new RecentMap<string, ResumeTicket>(MAX_RECENT_TOKEN_COUNT);
   readonly #retriedOperations = new Set<object>();
   #lastResponseTimeMs = 0;
@@ -139,6 +146,20 @@ export class Transport {
       this.#requestCount--;
       permits.releasePermit();
     }
+  }
+
+  /**
+   * Precedes an event stream's attempt. If thousands started in one iteration of the event loop, their timeouts would
+   * expire before this process has sent them, and again for their retries.
+   */
+  waitForOpeningTurn(signal: AbortSignal | undefined): Promise<void> {
+    if (++this.#openingCount % OPENING_BATCH_SIZE === 0) {
+      // The connection pool of `fetch` scans all its connections for each request.
+      this.isBusy = true;
+      // A timer could fire before the next poll for I/O.
+      this.#openingTurn = this.#openingTurn.then(loadNodeModule("timers/promises").setImmediate);
+    }
+    return raceWithSignal(this.#openingTurn, signal);
   }
 
   recordError(endpoint: Endpoint, error: unknown, signal: AbortSignal | undefined): void {

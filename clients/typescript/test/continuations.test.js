@@ -114,6 +114,28 @@ test("continuing after a read", TEST_OPTIONS, async (context) => {
     assert.equal(await READS.readText(successor), "one");
   });
 
+  for (const [value, isDuplicate] of [
+    [{ id: 2 }, false],
+    [{ id: 1 }, true],
+  ]) {
+    await context.test(`a producer waits for an unsent value only if equal: ${isDuplicate}`, async () => {
+      const [{ stream }, gate] = [await createStream("application/json"), createGate()];
+      const delayBarrier = async (url, request) => {
+        if (new Headers(request.headers).has("Stream-Barrier")) await gate;
+        return fetch(url, request);
+      };
+      const otherStream = new Client({ endpoints, fetch: delayBarrier }).getStream(stream.name);
+      await Promise.all([stream.readMessagePage(), otherStream.readMessagePage()]);
+      const otherAppend = otherStream.createMessageProducer().append({ id: 1 });
+      const append = stream.createMessageProducer().append(value);
+      if (isDuplicate) setTimeout(gate.resolve, 200);
+      await (isDuplicate ? assert.rejects(append, { code: "stale_read" }) : append);
+      gate.resolve();
+      await otherAppend;
+      assert.deepEqual((await stream.readMessagePage()).data, isDuplicate ? [value] : [value, { id: 1 }]);
+    });
+  }
+
   await context.test("a producer does not wait for one of a deleted stream", async () => {
     const [{ stream }, gate] = [await createStream(), createGate()];
     const delayAppend = (url, request) =>

@@ -56,6 +56,17 @@ for (const mode of LIVE_READ_MODES) {
   });
 }
 
+test("a burst of readers opens in several iterations of the event loop", TEST_OPTIONS, async () => {
+  const nodes = new MockNodes();
+  const client = nodes.createClient({ liveReadMode: "sse" });
+  const stops = Array.from({ length: 1000 }, (_, index) => startReader(client, `${index}`));
+  await new Promise(setImmediate);
+  const firstCount = nodes.listLiveRequests().length;
+  await waitUntil("all reads are open", () => nodes.openReads.size === 1000);
+  await Promise.all(stops.map((stop) => stop()));
+  assert.ok(firstCount > 0 && firstCount <= 256, `${firstCount} requests in the first iteration`);
+});
+
 test("the readers of a shared response wait together, unless one is active", TEST_OPTIONS, async () => {
   const options = { endRead: failRead, readerCount: 5 };
   // A reader that joins replaces the response 20 ms after its start.

@@ -11,6 +11,7 @@ use tailwater_types::{MediaType, OffsetToken, ReadStart, StreamName};
 
 use crate::error::ClientError;
 use crate::incarnation::Incarnation;
+use crate::message::Request;
 use crate::range::{RangeOptions, RangeStart};
 use crate::running::EarlierAppends;
 use crate::stream::Stream;
@@ -84,12 +85,19 @@ impl Continuation {
         &self,
         stream: &Stream,
         bound: Incarnation,
-        first_body: &[u8],
+        first_append: &Request,
     ) -> Result<Option<u64>, ClientError> {
+        let first_body = &first_append.body;
+        let content_type = first_append.headers.get("content-type").and_then(|value| value.to_str().ok());
+        let is_json = content_type.is_some_and(|value| MediaType::Json.matches_content_type(value));
+        // A producer that has sent nothing stores its first value first, so only that can follow the read.
+        // Waiting for one with another value would serialize concurrent continuations.
+        let earlier_appends =
+            self.earlier_appends.filter_unsent_bodies(|body| shares_start(body, first_body, is_json));
         // A barrier does not stop them, and their callers may have given up without dropping them.
-        // Only the comparison needs their values, and waiting for them would serialize concurrent producers.
+        // Only the comparison needs their values.
         let timeout = stream.client.0.config.retry_timeout;
-        if self.read_tail.is_some() && !self.earlier_appends.wait_for_outcomes(timeout).await {
+        if self.read_tail.is_some() && !earlier_appends.wait_for_outcomes(Some(bound), timeout).await {
             let cause = "another producer of this stream has unacknowledged earlier appends".to_owned();
             return Err(ClientError::Unavailable { cause, is_outcome_unknown: false });
         }
@@ -139,14 +147,16 @@ async fn is_stored_between(
         Err(error) if error.has_code("offset_trimmed") => return Ok(false),
         result => result?,
     };
-    Ok(if MediaType::Json.matches_content_type(response.get_content_type()?) {
-        split_messages(&response.body)
-            .into_iter()
-            .zip(split_messages(body))
-            .all(|(stored, new)| stored == new)
+    Ok(shares_start(&response.body, body, MediaType::Json.matches_content_type(response.get_content_type()?)))
+}
+
+/// Returns whether one body is a prefix of the other. JSON is compared as whole messages.
+fn shares_start(first: &[u8], second: &[u8], is_json: bool) -> bool {
+    if is_json {
+        split_messages(first).into_iter().zip(split_messages(second)).all(|(first, second)| first == second)
     } else {
-        response.body.iter().zip(body).all(|(stored, new)| stored == new)
-    })
+        first.starts_with(second) || second.starts_with(first)
+    }
 }
 
 /// `body` is one message or an array of messages.

@@ -355,6 +355,7 @@ impl Producer {
             Ok(request) => {
                 if self.next_sequence == 0 && !request.body.is_empty() {
                     self.sender.take_continuation();
+                    *self.sender.unsent_first_body.lock() = Some(request.body.clone());
                 }
                 self.record.announce_append(self.next_sequence).await;
                 Ok(self.push_request(request))

@@ -8,9 +8,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tailwater_types::StreamName;
 
+use crate::incarnation::Incarnation;
 use crate::sender::AppendSender;
 
 /// A stalled producer delays a read by at most this time.
@@ -80,30 +82,45 @@ pub(crate) fn list_producer_names(prefix: &str) -> Vec<StreamName> {
 
 /// The producers of some streams, each with its number of appends at one time.
 #[derive(Debug)]
-pub(crate) struct EarlierAppends(Vec<(Arc<ProducerState>, u64)>);
+pub(crate) struct EarlierAppends(Vec<ProducerSnapshot>);
+
+#[derive(Debug, Clone)]
+struct ProducerSnapshot {
+    producer: Arc<ProducerState>,
+    append_count: u64,
+    unsent_first_body: Option<Bytes>,
+}
 
 impl EarlierAppends {
     /// Omits the producers without unacknowledged appends, so that a new producer does not own itself.
     pub fn count_appends(name: &StreamName) -> Self {
         let producers = PRODUCERS.lock().get(name).cloned().unwrap_or_default();
-        let counts = producers.into_iter().map(|producer| {
+        let snapshots = producers.into_iter().filter_map(|producer| {
             let append_count = producer.append_count.load(Ordering::SeqCst);
-            (producer, append_count)
+            let unsent_first_body = producer.sender.unsent_first_body.lock().clone();
+            let has_pending_appends = producer.sender.progress.borrow().stored_count < append_count;
+            has_pending_appends.then_some(ProducerSnapshot { producer, append_count, unsent_first_body })
         });
-        Self(
-            counts
-                .filter(|(producer, count)| producer.sender.progress.borrow().stored_count < *count)
-                .collect(),
-        )
+        Self(snapshots.collect())
+    }
+
+    /// Omits each producer that had sent nothing, unless `is_selected` accepts the body of its first append.
+    pub fn filter_unsent_bodies(&self, is_selected: impl Fn(&[u8]) -> bool) -> Self {
+        let snapshots =
+            self.0.iter().filter(|snapshot| snapshot.unsent_first_body.as_deref().is_none_or(&is_selected));
+        Self(snapshots.cloned().collect())
     }
 
     /// Returns true when each producer has stored those appends or has stopped, and false after `timeout`.
-    pub async fn wait_for_outcomes(&self, timeout: Duration) -> bool {
+    /// With `incarnation`, it does not wait for a producer that is bound to another one.
+    pub async fn wait_for_outcomes(&self, incarnation: Option<Incarnation>, timeout: Duration) -> bool {
         let outcomes = async {
-            for (producer, append_count) in &self.0 {
+            for ProducerSnapshot { producer, append_count, .. } in &self.0 {
                 let mut progress = producer.sender.progress.subscribe();
                 let completion = progress.wait_for(|progress| {
-                    progress.stored_count >= producer.append_count.load(Ordering::SeqCst).min(*append_count)
+                    incarnation.zip(progress.incarnation).is_some_and(|(own, other)| own.id != other.id)
+                        || progress.stored_count
+                            >= producer.append_count.load(Ordering::SeqCst).min(*append_count)
                 });
                 _ = completion.await;
             }
@@ -122,5 +139,5 @@ pub(crate) async fn wait_for_earlier_appends(names: &[StreamName]) {
         }
         appends.0.extend(EarlierAppends::count_appends(name).0);
     }
-    appends.wait_for_outcomes(RUNNING_PRODUCER_TIMEOUT).await;
+    appends.wait_for_outcomes(None, RUNNING_PRODUCER_TIMEOUT).await;
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use http::Method;
 use parking_lot::Mutex;
 use tailwater_types::OffsetToken;
@@ -23,6 +24,8 @@ pub(crate) struct AppendSender {
     pub progress: watch::Sender<Progress>,
     /// Present from the first value until the producer has fenced the stream, if it follows a read.
     pub continuation: Mutex<Option<Arc<Continuation>>>,
+    /// The body of the first append, until it may be sent.
+    pub unsent_first_body: Mutex<Option<Bytes>>,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -47,7 +50,15 @@ impl AppendSender {
         incarnation: Option<Incarnation>,
     ) -> Self {
         let progress = watch::Sender::new(Progress { incarnation, ..Progress::default() });
-        Self { stream, id, epoch, claim_id, progress, continuation: Mutex::default() }
+        Self {
+            stream,
+            id,
+            epoch,
+            claim_id,
+            progress,
+            continuation: Mutex::default(),
+            unsent_first_body: Mutex::default(),
+        }
     }
 
     /// Keeps an earlier continuation, whose call was cancelled, unless the stream has been read again.
@@ -119,7 +130,7 @@ impl AppendSender {
         }
         let continuation = self.continuation.lock().clone();
         if let Some(continuation) = continuation {
-            let result = continuation.fence_stream(&self.stream, incarnation, &request.body).await;
+            let result = continuation.fence_stream(&self.stream, incarnation, request).await;
             if let Some(index) = result.map_err(ClientError::clear_unknown_outcome)? {
                 self.adopt_barrier_index(index);
             }
@@ -127,6 +138,7 @@ impl AppendSender {
         let is_started = self.update_unless_stopped(|progress| {
             progress.is_started = true;
             *self.continuation.lock() = None;
+            *self.unsent_first_body.lock() = None;
         });
         if is_started { Ok(()) } else { Err(ClientError::AppendPending) }
     }

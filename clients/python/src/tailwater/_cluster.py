@@ -26,6 +26,8 @@ from ._transport import Request, RequestClass, Response, Transport
 
 # For each endpoint. Appends and each `RequestClass` have a pool of this size. Readers have no limit.
 POOL_SIZE = 32
+# The number of event streams that open in one iteration of the event loop.
+OPENING_BATCH_SIZE = 128
 MAX_UPLOAD_FACTOR = 16
 # A group elects another leader after about this much silence.
 MAX_BUSY_SILENCE_SECONDS = 1.0
@@ -60,6 +62,7 @@ class Cluster:
         self.request_pools: dict[tuple[str, RequestClass], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(POOL_SIZE)
         )
+        self._opening_permits = asyncio.Semaphore(OPENING_BATCH_SIZE)
         self.background_barrier_lock = asyncio.Lock()
         self.closing_tasks: set[asyncio.Task[None]] = set()
         """The tasks that close streams after their producers' `with` blocks."""
@@ -67,6 +70,15 @@ class Cluster:
         """The unanswered requests of producers for their incarnation, with the stream's stored name."""
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_refreshing = False
+
+    async def wait_for_opening_turn(self) -> None:
+        """Precedes an event stream's attempt.
+
+        If thousands started in one iteration of the event loop, their timeouts would expire before this
+        process has sent them, and again for their retries.
+        """
+        async with self._opening_permits:
+            await asyncio.sleep(0)
 
     def check_loop(self) -> None:
         """Precedes each use of the state of an event loop."""

@@ -92,6 +92,7 @@ class Connection:
     async def open_event_stream(self, request: Request, state: RetryState) -> AsyncIterator[Response]:
         """Makes one attempt of a read over SSE."""
         token, idle_timeout = await self.fetch_token(), self.cluster.policy.idle_timeout
+        await self.cluster.wait_for_opening_turn()
         async with self.cluster.open_response(
             self.select_route(state, is_live_read=True),
             token,

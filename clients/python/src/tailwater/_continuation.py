@@ -48,24 +48,42 @@ def extend_read(connection: Connection, start_offset: str, end_offset: str) -> N
         connection.read_tail_offset = end_offset
 
 
+def build_comparison_key(content_type: str, body: bytes) -> bytes:
+    """If one body repeats the start of another, then one key is a prefix of the other, in any JSON format."""
+    return body.translate(None, b"[] \t\r\n") if parse_media_type(content_type) == JSON_CONTENT_TYPE else body
+
+
+def shares_start(first: bytes, second: bytes) -> bool:
+    return first.startswith(second) or second.startswith(first)
+
+
 @dataclass
 class Continuation:
     """The steps before the first value of a producer that follows a read."""
 
     connection: Connection
     read_tail_offset: str | None
+    first_value_key: bytes
     append_counts: dict[RunningProducer, int]
-    """Of the process's other producers at the time of the first value."""
+    """At the time of the first value, of the process's other producers whose values it may repeat."""
 
     @staticmethod
-    def take_read(connection: Connection) -> "Continuation | None":
+    def take_read(connection: Connection, content_type: str, first_value: bytes) -> "Continuation | None":
         """Call it before the first value is queued, so that no two producers wait for each other."""
         names, stored_name = connection.cluster.read_names, get_stored_name(connection.name)
         if stored_name not in names and not connection.read_tail_offset:
             return None
         names.pop(stored_name, None)
         tail_offset, connection.read_tail_offset = connection.read_tail_offset, None
-        return Continuation(connection, tail_offset, count_earlier_appends(stored_name))
+        key = build_comparison_key(content_type, first_value)
+        # A producer that has sent nothing stores its first value first, so only that can follow the read.
+        # Waiting for one with another value would serialize concurrent continuations.
+        append_counts = {
+            producer: append_count
+            for producer, append_count in count_earlier_appends(stored_name).items()
+            if (other_key := producer._get_unsent_key()) is None or shares_start(key, other_key)
+        }
+        return Continuation(connection, tail_offset, key, append_counts)
 
     def restore_read(self) -> None:
         """After a failure, the next producer may continue from the same read."""
@@ -73,7 +91,7 @@ class Continuation:
 
     async def fence_stream(self, incarnation_id: str, first_body: bytearray) -> Incarnation | None:
         """Returns the barrier's index, or `None` if the stream no longer has `incarnation_id`."""
-        await self._wait_for_other_producers()
+        await self._wait_for_other_producers(incarnation_id)
         connection = self.connection
         # A stopped producer may have a higher barrier index than this producer's binding.
         incarnation = await fetch_incarnation(connection, connection.name, "producer")
@@ -90,7 +108,7 @@ class Continuation:
                 raise TailwaterError("stale_read", f"{detail}; read the stream again")
         return Incarnation(incarnation_id, incarnation.barrier_index + 1)
 
-    async def _wait_for_other_producers(self) -> None:
+    async def _wait_for_other_producers(self, incarnation_id: str) -> None:
         """A barrier does not stop them, and their callers may have given up without their knowledge."""
 
         def is_complete() -> bool:
@@ -98,8 +116,10 @@ class Continuation:
                 loop = producer._loop
                 if producer._error or producer._acknowledged_count >= append_count or not loop:
                     continue
+                if producer._get_incarnation_id() not in (None, incarnation_id):
+                    continue
                 if can_loop_run(loop):
-                    # Only the comparison needs its values, and a wait serializes concurrent producers.
+                    # Only the comparison needs its values.
                     if self.read_tail_offset:
                         return False
                 elif not loop.is_closed():
@@ -120,7 +140,7 @@ class Continuation:
             parse_offset(headers)
             is_json = parse_media_type(headers.get("content-type", "")) == JSON_CONTENT_TYPE
             first, second = (data[1:-1] + b"," if is_json else data for data in (stored_bytes, body))
-            return first.startswith(second) or second.startswith(first)
+            return shares_start(first, second)
 
         query = urlencode({"offset": start_offset, "before": end_offset, "max_bytes": len(body)})
         target = f"{build_stream_path(self.connection.name)}?{query}"

@@ -177,6 +177,14 @@ class AsyncProducer(Generic[T]):
         self._lifecycle.cluster.check_loop()
         self._loop = self._lifecycle.cluster.loop
 
+    def _get_incarnation_id(self) -> str | None:
+        return self._head.headers.get("stream-incarnation")
+
+    def _get_unsent_key(self) -> bytes | None:
+        """Returns the comparison key of the first value while that awaits its barrier."""
+        continuation = self._continuation
+        return continuation.first_value_key if continuation else None
+
     def _has_pending_values(self) -> bool:
         return bool(self._appends) and not self._error
 
@@ -420,7 +428,9 @@ class AsyncProducer(Generic[T]):
                 self._encoder.merge_value(appends[-1].body, data)
         elif data:
             if self._append_count == 0:
-                self._continuation = Continuation.take_read(self._head.connection)
+                self._continuation = Continuation.take_read(
+                    self._head.connection, self._head.headers["content-type"], data
+                )
                 if not self._can_send():
                     self._head.connection.cluster.start_required_task(self._prepare_first_append)
             appends.append(Append(self._head, self._append_count, data, self._outcome_callback))

@@ -6,6 +6,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -911,6 +912,45 @@ fn refuse_only_a_first_value_that_was_stored_after_the_read() {
                 read_to_tail(&stream).await;
             }
             stream.open_producer().await.unwrap().append_bytes(value).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn wait_only_for_an_unsent_value_that_a_continuation_may_repeat() {
+    let cluster = start_cluster(ClusterOptions { node_count: 1, ..ClusterOptions::default() });
+    for (index, (value, is_recreated)) in [("b", false), ("ab", true), ("ab", false)].into_iter().enumerate()
+    {
+        run_async(async {
+            let client = Client::new([cluster.get_node_url(0)], ClientConfig::default()).unwrap();
+            let name = StreamName::parse(&format!("unsent-{index}")).unwrap();
+            let [stream, other_stream] = [(); 2].map(|()| client.get_stream(&name));
+            stream.create(&CreateOptions::default()).await.unwrap();
+            read_to_tail(&other_stream).await;
+            let mut other_producer = other_stream.open_producer().await.unwrap();
+            let mut other_append = Box::pin(other_producer.append_bytes("a"));
+            // The append stalls before its barrier, until it is polled again.
+            assert!(
+                std::future::poll_fn(|context| Poll::Ready(other_append.as_mut().poll(context)))
+                    .await
+                    .is_pending()
+            );
+            if is_recreated {
+                stream.delete().await.unwrap();
+                stream.create(&CreateOptions::default()).await.unwrap();
+            }
+            read_to_tail(&stream).await;
+            let mut producer = stream.open_producer().await.unwrap();
+            if value == "b" || is_recreated {
+                producer.append_bytes(value).await.unwrap();
+                assert_eq!(other_append.await.is_err(), is_recreated);
+            } else {
+                let delayed_append = async {
+                    tokio::time::sleep(Duration::from_millis(300)).await;
+                    other_append.await.unwrap()
+                };
+                assert_code(tokio::join!(producer.append_bytes(value), delayed_append).0, "stale_read");
+            }
         });
     }
 }
