@@ -17,6 +17,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Cluster founding](cluster-founding.md) | Telling a new cluster from a replaced disk |
 | [Cells](cells.md) | Spreading a failed node's leaders, with few peers for each node |
 | [Triples](triples.md) | Two peers for each node: repairs, migration and leader weights |
+| [Planner timers](planner-timers.md) | How a new coordinator continues the repair timeout |
 | [Placement](placement.md) | The metadata group, and how replicas and leaders are assigned |
 | [Membership runs](membership-runs.md) | Growth, shrinking and repair under load, and clusters of up to 984 machines |
 | [Partial partitions](partial-partitions.md) | Relaying through a third node |

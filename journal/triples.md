@@ -94,5 +94,5 @@ Nine nodes of release 0.4 under its own checked load upgraded a zone, rolled it 
 ## Limits
 
 - A repair is exempt from the limit on a destination's replicas. A spare that takes a dead node's seat can receive its new replicas sooner than it gives up its old ones.
-- The wait for a departed node starts again with each new coordinator, and with each further departure.
+- The wait for a departed node starts again with each further departure. A new coordinator [continues it](planner-timers.md).
 - A node that returns while another is still awaited gets its groups only when the wait ends.

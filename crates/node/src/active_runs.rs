@@ -77,6 +77,11 @@ impl ActiveRuns {
         self.0.lock().values().any(|(_, received_at)| received_at.elapsed() < ACTIVE_RUN_TIMEOUT)
     }
 
+    /// Returns the time since the last heartbeat of `node`.
+    pub fn find_heartbeat_age(&self, node: NodeId) -> Option<Duration> {
+        self.0.lock().get(&node).map(|(_, received_at)| received_at.elapsed())
+    }
+
     fn find_active_run(&self, node: NodeId) -> Option<ActiveRun> {
         let (active_run, received_at) = *self.0.lock().get(&node)?;
         (received_at.elapsed() < ACTIVE_RUN_TIMEOUT).then_some(active_run)

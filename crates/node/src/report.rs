@@ -321,6 +321,12 @@ impl Reporter {
             let first_segment = first_segments.get(&status.group).copied();
             describe_group(self.node.config.node_id, status, load, first_segment)
         });
+        let groups: Vec<_> = groups.collect();
+        let unhealthy_voters: BTreeSet<_> =
+            groups.iter().flat_map(|group| &group.unhealthy_voters).copied().collect();
+        let heartbeat_ages = (unhealthy_voters.into_iter())
+            .filter_map(|node| Some((node, shared.active_runs.find_heartbeat_age(node)?)))
+            .collect();
         NodeReport {
             last_store_error: self.node.monitored_store.describe_last_error(),
             map_version: map.version,
@@ -329,7 +335,7 @@ impl Reporter {
             zone,
             address,
             usage,
-            groups: groups.collect(),
+            groups,
             leaderless_groups,
             intact_groups,
             sole_voter_groups,
@@ -338,6 +344,7 @@ impl Reporter {
             run_id: self.node.environment.run_id,
             diverged_groups,
             conflicting_groups,
+            heartbeat_ages,
         }
     }
 }

@@ -23,6 +23,7 @@ mod planner;
 mod progress;
 mod quotas;
 mod report;
+mod timers;
 mod triples;
 mod zones;
 
@@ -35,3 +36,4 @@ pub use membership::{MemberChange, MemberChangeError};
 pub use planner::{Planner, PlannerConfig};
 pub use progress::RemainingSeconds;
 pub use report::{GroupReport, NodeReport, NodeUsage, get_report_interval};
+pub use timers::PlannerTimers;

@@ -1,4 +1,5 @@
-//! The planner's knowledge from reports. None of it is stored: a new leader collects it again.
+//! The planner's knowledge from reports. None of it is stored: a new leader collects it again, and inherits only the
+//! durations of silences.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,6 +18,10 @@ struct NodeObservation {
     admission_version: MapVersion,
     /// The last sign of life, or else when the planner first saw the node in the map.
     last_contact_at: Duration,
+    /// The silence that earlier planners have measured before `last_contact_at`. Zero after a sign of life.
+    inherited_silence: Duration,
+    /// Whether a leader has reported the node as an unhealthy voter. Until then, this planner may be the one that is cut off.
+    is_reported_unhealthy: bool,
     /// The first sign of life since the node was last down.
     up_since: Option<Duration>,
     /// The node's last report without its groups, and the time of arrival.
@@ -64,6 +69,8 @@ impl Observations {
             let unobserved = NodeObservation {
                 admission_version: member.admission_version,
                 last_contact_at: now,
+                inherited_silence: Duration::ZERO,
+                is_reported_unhealthy: false,
                 up_since: None,
                 report: None,
                 restart_times: None,
@@ -93,6 +100,9 @@ impl Observations {
             for &node in group.voters.iter().filter(|node| !group.unhealthy_voters.contains(node)) {
                 self.note_contact(node);
             }
+            for node in &group.unhealthy_voters {
+                self.note_unhealthy_voter(*node, report.heartbeat_ages.get(node).copied());
+            }
             self.add_group_report(leader, group, report.map_version);
         }
         if let Some(observation) = self.nodes.get_mut(&leader) {
@@ -112,8 +122,42 @@ impl Observations {
     fn note_contact(&mut self, node: NodeId) {
         if let Some(observation) = self.nodes.get_mut(&node) {
             observation.last_contact_at = self.now;
+            observation.inherited_silence = Duration::ZERO;
             observation.up_since.get_or_insert(self.now);
         }
+    }
+
+    /// The node may have run between two planners, so its inherited silence begins after its last heartbeat.
+    fn note_unhealthy_voter(&mut self, node: NodeId, heartbeat_age: Option<Duration>) {
+        let Some(observation) = self.nodes.get_mut(&node) else { return };
+        observation.is_reported_unhealthy = true;
+        if let Some(age) = heartbeat_age {
+            let max_silence = age.saturating_sub(self.now.saturating_sub(observation.last_contact_at));
+            observation.inherited_silence = observation.inherited_silence.min(max_silence);
+        }
+    }
+
+    /// Call it before the first report.
+    pub fn inherit_silences(&mut self, silences: &BTreeMap<NodeId, (MapVersion, Duration)>) {
+        for (node, &(admission_version, silence)) in silences {
+            if let Some(known) =
+                self.nodes.get_mut(node).filter(|known| known.admission_version == admission_version)
+            {
+                known.inherited_silence = silence;
+            }
+        }
+    }
+
+    /// Returns the input of the next planner's [`Self::inherit_silences`].
+    pub fn collect_silences(&self, map: &ClusterMap) -> BTreeMap<NodeId, (MapVersion, Duration)> {
+        let silent_nodes = self.nodes.iter().filter(|&(&node, known)| {
+            map.get_member_state(node) == MemberState::Active
+                && (self.is_down(node) || !known.inherited_silence.is_zero())
+        });
+        let get_silence = |known: &NodeObservation| {
+            known.inherited_silence.saturating_add(self.now.saturating_sub(known.last_contact_at))
+        };
+        silent_nodes.map(|(&node, known)| (node, (known.admission_version, get_silence(known)))).collect()
     }
 
     fn add_group_report(&mut self, leader: NodeId, report: GroupReport, map_version: MapVersion) {
@@ -160,10 +204,15 @@ impl Observations {
     }
 
     /// Returns how long `node` has been silent, if it is down. A node that is new to the planner
-    /// is neither up nor down.
+    /// is neither up nor down, whatever its inherited silence.
     pub fn get_downtime(&self, node: NodeId) -> Option<Duration> {
-        let last_contact_at = self.nodes.get(&node).map_or(Duration::ZERO, |known| known.last_contact_at);
-        (!self.is_recent(last_contact_at)).then(|| self.now - last_contact_at)
+        let known = self.nodes.get(&node);
+        let last_contact_at = known.map_or(Duration::ZERO, |known| known.last_contact_at);
+        let inherited_silence = known
+            .filter(|known| known.is_reported_unhealthy)
+            .map_or(Duration::ZERO, |known| known.inherited_silence);
+        (!self.is_recent(last_contact_at))
+            .then(|| inherited_silence.saturating_add(self.now - last_contact_at))
     }
 
     /// Returns for how long `node` has restarted without a stable run. Zero after a single restart.

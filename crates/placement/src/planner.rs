@@ -14,7 +14,7 @@ use crate::observations::Observations;
 use crate::progress::{Progress, RemainingSeconds};
 use crate::{
     ClusterLayout, ClusterMap, MapChanges, MapVersion, Member, MemberChange, MemberChangeError, MemberState,
-    NodeReport,
+    NodeReport, PlannerTimers,
 };
 
 /// More than one node in this many being down is a mass outage.
@@ -86,7 +86,23 @@ struct Goal {
     needs_confirmation: bool,
 }
 
-/// The decisions of one leader of the metadata group. Its state is only a cache of reports.
+/// The wait of the triples for the latest recent departure.
+#[derive(Debug, Clone, Copy)]
+struct DepartureWait {
+    version: MapVersion,
+    /// When this planner first knew of it.
+    start_time: Duration,
+    /// How long earlier planners have waited.
+    inherited_duration: Duration,
+}
+
+impl DepartureWait {
+    fn get_duration(self, now: Duration) -> Duration {
+        self.inherited_duration.saturating_add(now - self.start_time)
+    }
+}
+
+/// The decisions of one leader of the metadata group. Its state is only a cache of reports, and [`PlannerTimers`].
 #[derive(Debug, Default)]
 pub struct Planner {
     own_config: PlannerConfig,
@@ -99,8 +115,7 @@ pub struct Planner {
     next_balance_at: Duration,
     pending_group_count: Option<usize>,
     progress: Progress,
-    /// The latest recent departure, and when this planner first saw it.
-    last_departure: Option<(MapVersion, Duration)>,
+    departure_wait: Option<DepartureWait>,
 }
 
 impl Planner {
@@ -110,6 +125,29 @@ impl Planner {
             Self { own_config: config, config: config.apply_overrides(&map.settings), ..Self::default() };
         planner.observations.synchronize_with_map(map, now);
         planner
+    }
+
+    /// Like [`Self::new`], but continues the timeouts of the previous planner, which has just returned `timers`.
+    pub fn resume_timers(
+        config: PlannerConfig,
+        map: &ClusterMap,
+        timers: &PlannerTimers,
+        now: Duration,
+    ) -> Self {
+        let mut planner = Self::new(config, map, now);
+        planner.observations.inherit_silences(&timers.silences);
+        planner.departure_wait = (timers.departure_wait.filter(|(version, _)| *version <= map.version)).map(
+            |(version, inherited_duration)| DepartureWait { version, start_time: now, inherited_duration },
+        );
+        planner
+    }
+
+    /// Returns the input of the next planner's [`Self::resume_timers`].
+    pub fn collect_timers(&self, map: &ClusterMap, now: Duration) -> PlannerTimers {
+        PlannerTimers {
+            silences: self.observations.collect_silences(map),
+            departure_wait: self.departure_wait.map(|wait| (wait.version, wait.get_duration(now))),
+        }
     }
 
     /// Records the report of `node`.
@@ -219,9 +257,11 @@ impl Planner {
     /// Lets the remaining nodes form new triples once no member has left for a long time.
     fn expire_departures(&mut self, map: &ClusterMap, now: Duration, changes: &mut MapChanges) {
         let Some(version) = map.iter_recent_departures().max() else { return };
-        self.last_departure.take_if(|(known_version, _)| *known_version < version);
-        let (_, departure_time) = *self.last_departure.get_or_insert((version, now));
-        if now - departure_time > self.config.repair_timeout.saturating_mul(REGROUP_TIMEOUT_FACTOR) {
+        self.departure_wait.take_if(|wait| wait.version < version);
+        let new_wait = DepartureWait { version, start_time: now, inherited_duration: Duration::ZERO };
+        if self.departure_wait.get_or_insert(new_wait).get_duration(now)
+            > self.config.repair_timeout.saturating_mul(REGROUP_TIMEOUT_FACTOR)
+        {
             map.plan_triples(changes);
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailwater_types::{GroupId, NodeList, RunId, SegmentId, Term, VersionRange, extensible};
+use tailwater_types::{GroupId, NodeId, NodeList, RunId, SegmentId, Term, VersionRange, extensible};
 
 use crate::MapVersion;
 
@@ -124,4 +124,6 @@ pub struct NodeReport {
     pub diverged_groups: Vec<GroupId>,
     /// The led groups whose replicas' states differ, and have no matching majority.
     pub conflicting_groups: Vec<GroupId>,
+    /// The time since the last heartbeat of each unhealthy voter in `groups`, if this process has received one.
+    pub heartbeat_ages: BTreeMap<NodeId, Duration>,
 }

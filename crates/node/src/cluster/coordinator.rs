@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use tailwater_placement::{
-    ClusterMap, MapChanges, MapVersion, MemberChange, MemberChangeError, NodeReport, Planner,
+    ClusterMap, MapChanges, MapVersion, MemberChange, MemberChangeError, NodeReport, Planner, PlannerTimers,
     RemainingSeconds,
 };
 use tailwater_streams::{ClusterMetadata, Command};
@@ -94,9 +94,7 @@ impl CoordinatorService {
                     Err(cause) => tracing::error!(cause, "cannot use the cluster map in the metadata group"),
                 }
             }
-            let map = self.cluster.get_map();
-            let has_replica =
-                map.get_group(map.get_metadata_group()).list_nodes().contains(&self.node.config.node_id);
+            let (map, has_replica) = (self.cluster.get_map(), self.cluster.has_metadata_replica());
             sleep(if has_replica { LEADERSHIP_POLL_INTERVAL } else { get_interval(&map) }).await;
         }
     }
@@ -105,9 +103,10 @@ impl CoordinatorService {
     async fn coordinate_cluster(&self, term: Term) {
         let map = self.cluster.get_map();
         tracing::info!(%term, map_version = map.version, "coordinating the cluster");
+        let timers = self.cluster.take_recent_timers();
         *self.cluster.coordination.lock() = Some(Coordination {
             term,
-            planner: Planner::new(self.node.config.tuning.planner, &map, Duration::ZERO),
+            planner: Planner::resume_timers(self.node.config.tuning.planner, &map, &timers, Duration::ZERO),
             start_time: Instant::now(),
             sent_versions: BTreeMap::new(),
             requests: Vec::new(),
@@ -194,6 +193,14 @@ impl ClusterView {
     pub(crate) fn collect_cached_reports(&self) -> Option<BTreeMap<NodeId, NodeReport>> {
         let map = self.get_map();
         Some(self.coordination.lock().as_ref()?.planner.collect_reports(&map))
+    }
+
+    /// Returns `None` unless this node is the coordinator.
+    pub(super) fn collect_timers(&self) -> Option<PlannerTimers> {
+        let (map, coordination) = (self.get_map(), self.coordination.lock());
+        coordination
+            .as_ref()
+            .map(|current| current.planner.collect_timers(&map, current.start_time.elapsed()))
     }
 
     /// Returns how many groups are moving or wait for a move, if this node is the coordinator and knows.

@@ -116,6 +116,7 @@ impl ClusterView {
             observed_positions: Mutex::default(),
             informed_observers: Mutex::default(),
             queue_delays: Mutex::default(),
+            timers_copy: Mutex::default(),
         }
     }
 

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailwater_placement::{MapChanges, MapVersion, NodeReport};
+use tailwater_placement::{MapChanges, MapVersion, NodeReport, PlannerTimers};
 use tailwater_tiering::{BranchId, OwnerHeartbeat, OwnerSessionId, Ownership};
 use tailwater_types::{ClusterVersion, RunId, extensible};
 
 use super::hint::Coordinator;
 use super::presence::Presence;
 use super::route_table::{Endpoint, RouteTable, RouteVersion};
+use super::timer_handover::TimersRequest;
 use crate::control::GroupEpochMap;
 
 /// The [`extensible`] content of a [`Message::Control`]. Add new variants at the end: earlier releases ignore them.
@@ -35,6 +36,9 @@ pub(crate) enum ClusterMessage {
     /// To the coordinator, which answers with the median. See [`super::queue_delays`].
     QueueDelay(Duration),
     MedianQueueDelay(Duration),
+    /// To the coordinator, which answers with `Timers`. See [`super::timer_handover`].
+    TimersRequest(TimersRequest),
+    Timers(TimersRequest, PlannerTimers),
 }
 
 /// What one node can tell another about the map.

@@ -15,6 +15,7 @@ mod queue_delays;
 mod route_table;
 mod routes;
 pub(crate) mod service;
+mod timer_handover;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,7 +23,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tailwater_placement::{ClusterDescriptor, ClusterMap, MapChanges, MapVersion, get_report_interval};
+use tailwater_placement::{
+    ClusterDescriptor, ClusterMap, MapChanges, MapVersion, PlannerTimers, get_report_interval,
+};
 use tailwater_streams::ClusterMetadata;
 use tailwater_types::{Bytes, Message, NodeId, Term, codec};
 use tokio::sync::Notify;
@@ -63,6 +66,8 @@ pub(crate) struct ClusterView {
     /// The observers to which this node has sent its latest generations, and that have not asked for them since.
     informed_observers: Mutex<BTreeSet<NodeId>>,
     queue_delays: Mutex<queue_delays::QueueDelays>,
+    /// This node's uptime at its last answered request for the coordinator's timers, and the answer.
+    timers_copy: Mutex<(Duration, PlannerTimers)>,
 }
 
 impl ClusterView {
@@ -130,6 +135,11 @@ impl ClusterView {
             .workers
             .call_owner(self.get_map().get_metadata_group(), WorkerRequest::FindLedClusterMetadata)
             .await
+    }
+
+    fn has_metadata_replica(&self) -> bool {
+        let map = self.get_map();
+        map.get_group(map.get_metadata_group()).list_nodes().contains(&self.node.config.node_id)
     }
 
     pub(crate) fn has_other_replicas(&self) -> bool {

@@ -19,6 +19,7 @@ mod ownership;
 mod pending_tasks;
 mod pipelining;
 mod readiness;
+mod repair_timeout;
 mod restore;
 mod restore_branches;
 mod retention;

@@ -1,5 +1,6 @@
 //! The planner against a model of nodes whose groups finish each move one report later.
 
+mod timers;
 mod triples;
 
 use std::collections::{BTreeMap, BTreeSet};

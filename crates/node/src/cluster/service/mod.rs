@@ -106,6 +106,12 @@ impl ClusterAgent {
                 Ok(ClusterMessage::MedianQueueDelay(median)) => {
                     self.cluster.record_median_queue_delay(median)
                 }
+                Ok(ClusterMessage::TimersRequest(request)) => {
+                    self.cluster.answer_timers_request(source, request)
+                }
+                Ok(ClusterMessage::Timers(request, timers)) => {
+                    self.cluster.record_timers(source, request, timers)
+                }
                 Err(error) => tracing::debug!(%source, %error, "ignoring an unknown control message"),
             }
         }
@@ -188,6 +194,7 @@ impl ClusterAgent {
             );
             self.cluster
                 .report_queue_delay(destination, self.health.get_limits().leader_capacity.commit_delay);
+            self.cluster.request_timers(destination);
 
             // The jitter spreads the reports that one announcement has synchronized.
             let jitter = 0.75 + 0.25 * self.node.generate_random_fraction();
