@@ -188,9 +188,11 @@ impl StopClaims {
         self.is_resumed.get().is_some()
     }
 
-    /// Keeps this process from starting a claim. Returns false if it has started one.
-    pub(crate) fn cancel_claim(&self) -> bool {
-        *self.is_cancelled.get_or_init(|| true)
+    /// Leaves the directory's clean stop to the next process. Returns false if there is none, or if this process has
+    /// started to claim it.
+    pub(crate) async fn cancel_claim(&self) -> bool {
+        let record = self.access_disk("read the file `clean-stop`", |disk| disk.read_file(PATH)).await;
+        !matches!(record, Ok(None)) && *self.is_cancelled.get_or_init(|| true)
     }
 
     /// Returns whether the store would accept a claim. After a timeout, also returns whether every other voter answers.

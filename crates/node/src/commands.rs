@@ -184,10 +184,13 @@ impl Node {
         }
     }
 
-    /// Prepares the exit of a node that is not serving yet. Returns false if it has begun to claim a clean stop.
+    /// Prepares the exit of a node that is not serving yet. Returns false if it is a member without an unclaimed clean stop.
     /// It should then finish its start and record a new stop, or only its freshness marker can verify its disk.
-    pub fn cancel_start(&self) -> bool {
-        self.get_joined().is_none_or(|joined| joined.stop_claims.cancel_claim())
+    pub async fn cancel_start(&self) -> bool {
+        match self.get_joined() {
+            Some(joined) => joined.stop_claims.cancel_claim().await,
+            None => true,
+        }
     }
 
     /// Without the notice, the peers' timers would wait even for a drained node as if it were cut off.

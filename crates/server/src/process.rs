@@ -40,7 +40,7 @@ const TOKEN_CACHE_DIVISOR: usize = 64;
 const SERVICE_THREAD_COUNT: usize = 2;
 /// Limit on handing over leadership, and again on finishing requests, after SIGTERM.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-/// Limit on finishing a start that has begun to claim a clean stop, after SIGTERM.
+/// Limit on finishing a start that has no unclaimed clean stop, after SIGTERM.
 const START_COMPLETION_TIMEOUT: Duration = Duration::from_secs(15);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -315,6 +315,24 @@ async fn drain_node(server: &Server, tail_deadline: Instant) {
     }
 }
 
+/// Returns whether the node now serves, and so can record a clean stop. Cancels the start if that keeps an earlier one.
+async fn finish_start(server: &Server) -> bool {
+    let finish = async {
+        let is_cancelled = server.node.cancel_start().await;
+        if !is_cancelled {
+            tracing::info!(
+                "finishing the start for at most {START_COMPLETION_TIMEOUT:?}, to record a clean stop"
+            );
+            server.wait_for_workers().await;
+        }
+        !is_cancelled
+    };
+    timeout(START_COMPLETION_TIMEOUT, finish).await.unwrap_or_else(|_| {
+        tracing::warn!("recording no clean stop: the start did not finish in {START_COMPLETION_TIMEOUT:?}");
+        false
+    })
+}
+
 /// Drains the node, finishes open requests and records a clean stop. `urgency` ends the waits for load balancers and for tails.
 async fn stop_node(
     server: &Server,
@@ -327,10 +345,7 @@ async fn stop_node(
     tracing::info!("shutting down");
     client_acceptor.abort();
     let is_starting = *server.phase.borrow() != Phase::Serving;
-    if is_starting
-        && (server.node.cancel_start()
-            || timeout(START_COMPLETION_TIMEOUT, server.wait_for_workers()).await.is_err())
-    {
+    if is_starting && !finish_start(server).await {
         return;
     }
     server.phase.send_replace(Phase::Draining);

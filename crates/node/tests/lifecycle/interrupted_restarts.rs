@@ -30,6 +30,56 @@ async fn interrupt_start(launcher: &mut Launcher, machine: &Machine) {
     joined.run_startup_checks(launcher.store_url, None, None).await.unwrap();
 }
 
+/// Starts node 2, and stops it as the server does after a SIGTERM that precedes the startup checks.
+/// Returns the trust of the replicas at the next start, which has no freshness marker.
+async fn get_trusts_after_early_stop(launcher: &mut Launcher, machine: &Machine) -> Vec<Trust> {
+    let process = launcher.start_node(2, machine).unwrap();
+    if !process.node.cancel_start().await {
+        process.wait_for_router().await;
+        process.node.record_clean_stop(launcher.store_url, None).await;
+    }
+    drop(process);
+    machine.marker.clear_position();
+    let process = launcher.start_node(2, machine).unwrap();
+    process.wait_for_router().await;
+    sleep(Duration::from_secs(3)).await;
+    process.node.list_group_statuses().await.iter().map(|status| status.trust).collect()
+}
+
+#[test]
+fn keep_trust_through_stop_during_start() {
+    for has_crashed in [true, false] {
+        run_test(async |mut launcher| {
+            let machine = match has_crashed {
+                true => launcher.create_cluster().await.0[1].clone(),
+                false => stop_node_2_cleanly(&mut launcher).await,
+            };
+            assert_eq!(get_trusts_after_early_stop(&mut launcher, &machine).await, [Trust::Verified; 9]);
+        });
+    }
+}
+
+#[test]
+fn gain_no_trust_through_stop_during_start_on_old_or_rebooted_disk() {
+    for (is_old, has_marker) in [(true, true), (true, false), (false, false)] {
+        run_test(async |mut launcher| {
+            let (machines, processes) = launcher.create_cluster().await;
+            let old_machine = machines[1].snapshot_disk();
+            crate::create_streams(&processes[0], 0..20).await;
+            drop(processes);
+            let machine = if is_old { &old_machine } else { &machines[1] };
+            if !has_marker {
+                machine.marker.clear_position();
+            }
+            let trusts = get_trusts_after_early_stop(&mut launcher, machine).await;
+            assert!(
+                trusts.len() == 9 && !trusts.contains(&Trust::Verified),
+                "{is_old} {has_marker}: {trusts:?}"
+            );
+        });
+    }
+}
+
 #[test]
 fn resume_interrupted_claim_only_with_its_marker() {
     run_test(async |mut launcher| {
