@@ -82,12 +82,17 @@ impl Client {
         subject_id.unwrap_or(self.connection_id)
     }
 
-    /// Classifies a write whose token has `subject_id`. The connection has recently had `other_count` others in progress.
-    pub fn begin_write(&self, subject_id: Option<ClientId>, other_count: usize) -> WriteCharge {
+    /// Classifies a write of `body_bytes` whose token has `subject_id`. The connection has recently had `other_count` others.
+    pub fn begin_write(
+        &self,
+        subject_id: Option<ClientId>,
+        other_count: usize,
+        body_bytes: usize,
+    ) -> WriteCharge {
         self.max_write_count.update(|count| count.max(other_count + 1));
         let membership = PoolMembership::new(subject_id, self.address_id.get(), self.max_write_count.get());
         self.membership.set(Some(membership));
-        self.worker.writers.begin_write(membership, other_count)
+        self.worker.writers.begin_write(membership, other_count, body_bytes)
     }
 
     /// Returns the pool of the connection's last write, while its account is busy.

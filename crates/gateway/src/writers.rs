@@ -11,6 +11,7 @@ use std::rc::Rc;
 use rustc_hash::FxHashMap;
 use tailwater_router::{ClientClass, Writer};
 use tailwater_types::ClientId;
+use tailwater_types::limits::SMALL_BODY_BYTES;
 
 /// A connection with at most this many writes or batch items in progress is low-rate, unless its account is busy.
 const LOW_RATE_CONNECTION_WRITE_COUNT: usize = 64;
@@ -18,6 +19,8 @@ const LOW_RATE_CONNECTION_WRITE_COUNT: usize = 64;
 const BUSY_ACCOUNT_WRITE_COUNT: usize = 256;
 /// It is then busy until it has at most this many. In an overload, much of its backlog is unread in the sockets.
 const LOW_RATE_ACCOUNT_WRITE_COUNT: usize = 16;
+/// This many bytes of a body count as one more write. Beyond [`SMALL_BODY_BYTES`], the scheduler paces a write instead.
+const BYTES_PER_WRITE: usize = 2 << 10;
 
 /// Returns the source of the requests without a token from `address`. One IPv6 host can use a whole /64 network.
 pub fn compute_address_id(address: IpAddr) -> ClientId {
@@ -56,8 +59,13 @@ struct Account {
 pub struct WriterAccounts(Rc<RefCell<FxHashMap<ClientId, Account>>>);
 
 impl WriterAccounts {
-    /// Counts a request with one write, whose connection has recently had `other_request_count` others in progress.
-    pub fn begin_write(&self, membership: PoolMembership, other_request_count: usize) -> WriteCharge {
+    /// Counts a request with one write of `body_bytes`. Its connection has recently had `other_request_count` others.
+    pub fn begin_write(
+        &self,
+        membership: PoolMembership,
+        other_request_count: usize,
+        body_bytes: usize,
+    ) -> WriteCharge {
         let mut charge = WriteCharge {
             accounts: self.clone(),
             membership,
@@ -65,7 +73,7 @@ impl WriterAccounts {
             charged_count: 0,
             class: ClientClass::Busy,
         };
-        charge.set_item_count(1);
+        charge.set_size(1, body_bytes);
         charge
     }
 
@@ -102,11 +110,13 @@ pub struct WriteCharge {
 }
 
 impl WriteCharge {
-    /// Classifies the request again with `item_count` writes. Its connection's others are taken to be as large.
-    pub fn set_item_count(&mut self, item_count: usize) {
+    /// Classifies the request again with `item_count` writes in `body_bytes`. Its connection's others are taken to have as
+    /// many. Bytes only count for the account, so that one large write does not make a connection busy.
+    pub fn set_size(&mut self, item_count: usize, body_bytes: usize) {
         let is_low_rate =
             usize::from(self.other_request_count.max(1)) * item_count <= LOW_RATE_CONNECTION_WRITE_COUNT;
-        let new_count = if is_low_rate { item_count as u8 } else { 0 };
+        let counted_bytes = if body_bytes > SMALL_BODY_BYTES { 0 } else { body_bytes };
+        let new_count = if is_low_rate { (item_count + counted_bytes / BYTES_PER_WRITE) as u8 } else { 0 };
         let previous_count = std::mem::replace(&mut self.charged_count, new_count);
         let is_busy = self.accounts.replace_charge(self.membership.account_id, previous_count, new_count);
         self.class = if is_low_rate && !is_busy { ClientClass::LowRate } else { ClientClass::Busy };
@@ -132,20 +142,20 @@ mod tests {
     /// Returns the class of a write on a connection with `write_count` in progress.
     fn classify_write(accounts: &WriterAccounts, subject: Option<u64>, write_count: usize) -> ClientClass {
         let membership = PoolMembership::new(subject.map(ClientId), ADDRESS_ID, write_count);
-        accounts.begin_write(membership, write_count - 1).get_writer().class
+        accounts.begin_write(membership, write_count - 1, 0).get_writer().class
     }
 
     fn start_flood(accounts: &WriterAccounts, subject: Option<u64>, write_count: usize) -> Vec<WriteCharge> {
         let membership = PoolMembership::new(subject.map(ClientId), ADDRESS_ID, write_count);
-        (0..1000).map(|_| accounts.begin_write(membership, write_count - 1)).collect()
+        (0..1000).map(|_| accounts.begin_write(membership, write_count - 1, 0)).collect()
     }
 
     #[test]
     fn count_batch_items_like_single_writes() {
         let (accounts, membership) = (WriterAccounts::default(), PoolMembership::new(None, ADDRESS_ID, 1));
         let classify_batch = |other_request_count, item_count| {
-            let mut charge = accounts.begin_write(membership, other_request_count);
-            charge.set_item_count(item_count);
+            let mut charge = accounts.begin_write(membership, other_request_count, 0);
+            charge.set_size(item_count, 0);
             charge
         };
         for (write_count, item_count) in [(0, 1), (64, 1), (0, 64), (8, 8)] {
@@ -157,6 +167,19 @@ mod tests {
         }
         let batches: Vec<_> = (0..5).map(|_| classify_batch(0, 64)).collect();
         assert_eq!((batches[3].class, batches[4].class), (ClientClass::LowRate, ClientClass::Busy));
+    }
+
+    #[test]
+    fn count_the_bytes_of_writes_that_the_scheduler_does_not_pace() {
+        for (body_bytes, expected_count) in
+            [(2047, 256), (4000, 128), (SMALL_BODY_BYTES, 7), (SMALL_BODY_BYTES + 1, 256)]
+        {
+            let (accounts, membership) =
+                (WriterAccounts::default(), PoolMembership::new(None, ADDRESS_ID, 1));
+            let charges: Vec<_> = (0..300).map(|_| accounts.begin_write(membership, 0, body_bytes)).collect();
+            let low_rate_count = charges.iter().filter(|charge| charge.class == ClientClass::LowRate).count();
+            assert_eq!(low_rate_count, expected_count, "{body_bytes} bytes");
+        }
     }
 
     #[test]

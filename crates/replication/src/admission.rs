@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tailwater_types::limits::{MAX_APPEND_BYTES, REQUEST_TIMEOUT};
+use tailwater_types::limits::{MAX_APPEND_BYTES, REQUEST_TIMEOUT, SMALL_BODY_BYTES};
 use tailwater_types::{GroupId, LeaderFeedback, StreamCommand};
 
 use crate::Shard;
@@ -24,10 +24,11 @@ const LOW_RATE_TICK_COUNT: u32 = 10;
 const LOW_RATE_SHARE_DIVISOR: usize = 4;
 /// With fewer writes in a tick, a delay has another cause, and less credit would not shorten it.
 const MIN_CONGESTING_WRITE_COUNT: usize = 256;
-/// Beside low-rate clients, this many bytes count as one more write, because they take as much of the worker's time.
+/// Beside low-rate clients, this many bytes of busy ones count as one more write, because they take as much CPU time.
 const BYTES_PER_WRITE: usize = 1 << 10;
-/// Routers send a larger write without credit, so less credit would not delay it.
-const MAX_COUNTED_WRITE_BYTES: usize = 28 << 10;
+/// The reciprocal of a tick's weight in the average of those bytes. They arrive in bursts of one credit, and the ticks
+/// between two bursts would otherwise restore it.
+const BYTE_AVERAGE_TICK_COUNT: usize = 8;
 /// Added to [`MIN_CONGESTING_WRITE_COUNT`] for each subscribing read of the tick. Those need no credit, so after a leadership move they would
 /// take all the time that less credit frees. See `journal/bugs/resubscriptions-take-write-credit.md`.
 const WRITES_PER_SUBSCRIPTION: usize = 2;
@@ -62,8 +63,8 @@ impl WaitingWrite {
 #[derive(Default)]
 struct TickLoad {
     write_count: usize,
-    /// The payload of the writes that need credit.
-    byte_count: usize,
+    /// The payload of busy clients' writes up to [`SMALL_BODY_BYTES`]. Gateways pace the larger ones.
+    busy_byte_count: usize,
     low_rate_write_count: usize,
     subscription_count: usize,
     turn_count: u32,
@@ -72,6 +73,11 @@ struct TickLoad {
 }
 
 impl TickLoad {
+    fn record_write(&mut self, byte_count: usize, is_low_rate: bool) {
+        self.write_count += 1;
+        self.busy_byte_count += if is_low_rate || byte_count > SMALL_BODY_BYTES { 0 } else { byte_count };
+    }
+
     fn record_turn(&mut self, queue_delay: Duration) {
         self.turn_count += 1;
         self.total_queue_delay += queue_delay;
@@ -87,6 +93,8 @@ pub(crate) struct Admission {
     turn_totals: (u64, Duration),
     /// The remaining ticks in which [`LOW_RATE_TARGET_QUEUE_DELAY`] applies.
     low_rate_tick_count: u32,
+    /// A moving average of [`TickLoad::busy_byte_count`].
+    mean_busy_byte_count: usize,
     /// In their order of arrival, which no later write overtakes.
     waiting_writes: VecDeque<WaitingWrite>,
     waiting_bytes: usize,
@@ -101,6 +109,7 @@ impl Default for Admission {
             load,
             turn_totals,
             low_rate_tick_count,
+            mean_busy_byte_count: 0,
             waiting_writes,
             waiting_bytes,
             stream_backlogs: StreamBacklogs::default(),
@@ -125,12 +134,17 @@ impl Admission {
         self.load.subscription_count += usize::from(subscribes);
     }
 
-    pub(crate) fn handle_tick(&mut self, cycle_length: Duration) {
+    /// `is_checkpoint_behind` warns that the budget for unsaved changes is filling. Once it is full, low-rate writes wait too.
+    pub(crate) fn handle_tick(&mut self, cycle_length: Duration, is_checkpoint_behind: bool) {
         let load = std::mem::take(&mut self.load);
         self.turn_totals.0 += u64::from(load.turn_count);
         self.turn_totals.1 += load.total_queue_delay;
-        let has_low_rate_minority =
-            (1..=load.write_count / LOW_RATE_SHARE_DIVISOR).contains(&load.low_rate_write_count);
+        self.mean_busy_byte_count = (self.mean_busy_byte_count * (BYTE_AVERAGE_TICK_COUNT - 1)
+            + load.busy_byte_count)
+            / BYTE_AVERAGE_TICK_COUNT;
+        let payload_load = self.mean_busy_byte_count / BYTES_PER_WRITE;
+        let has_low_rate_minority = (1..=(load.write_count + payload_load) / LOW_RATE_SHARE_DIVISOR)
+            .contains(&load.low_rate_write_count);
         self.low_rate_tick_count = if has_low_rate_minority {
             LOW_RATE_TICK_COUNT
         } else {
@@ -138,15 +152,15 @@ impl Admission {
         };
         let exempt_count = (WRITES_PER_SUBSCRIPTION * load.subscription_count)
             .min(MAX_WRITES_PER_CYCLE_MILLISECOND * cycle_length.as_millis() as usize);
-        let is_loaded = load.write_count >= MIN_CONGESTING_WRITE_COUNT + exempt_count;
-        let delays_low_rate_clients = self.low_rate_tick_count > 0
-            && load.write_count + load.byte_count / BYTES_PER_WRITE
-                >= MIN_CONGESTING_WRITE_COUNT + exempt_count;
+        // Without low-rate clients, the throughput matters more, and a budget's wait is the only limit on bytes.
+        let payload_load = if self.low_rate_tick_count > 0 { payload_load } else { 0 };
+        let is_loaded = load.write_count + payload_load >= MIN_CONGESTING_WRITE_COUNT + exempt_count;
         let credit = if !self.waiting_writes.is_empty()
+            || (is_checkpoint_behind && payload_load >= MIN_CONGESTING_WRITE_COUNT)
             || (is_loaded && load.max_queue_delay > TARGET_QUEUE_DELAY + cycle_length)
         {
             self.credit - self.credit / 4
-        } else if !delays_low_rate_clients {
+        } else if !is_loaded || self.low_rate_tick_count == 0 {
             self.credit + self.credit / 8
         } else if load.total_queue_delay > (LOW_RATE_TARGET_QUEUE_DELAY + cycle_length) * load.turn_count {
             self.credit - self.credit / 16
@@ -182,9 +196,7 @@ impl Shard {
     #[inline]
     pub(crate) fn admit_write(&mut self, group: GroupId, requester: Requester, command: StreamCommand) {
         let admission = &mut self.context.admission;
-        let byte_count = command.operation.get_byte_count();
-        admission.load.write_count += 1;
-        admission.load.byte_count += if byte_count <= MAX_COUNTED_WRITE_BYTES { byte_count } else { 0 };
+        admission.load.record_write(command.operation.get_byte_count(), requester.is_low_rate);
         if !self.context.memory.is_overloaded() && admission.waiting_writes.is_empty() {
             return self.execute_write(group, requester, command);
         }
@@ -249,7 +261,7 @@ mod tests {
         for _ in 0..50 {
             admission.load = TickLoad { write_count, low_rate_write_count, ..TickLoad::default() };
             admission.load.record_turn(Duration::from_millis(delay_ms));
-            admission.handle_tick(Duration::ZERO);
+            admission.handle_tick(Duration::ZERO, false);
         }
         admission.credit
     }
@@ -262,24 +274,74 @@ mod tests {
         assert_eq!(run_mixed_ticks(&mut admission, 5000, 0, 5), LeaderFeedback::MAX_CREDIT);
     }
 
+    /// The writes of 100 ticks. Each pair is a number of writes and their size.
+    #[derive(Debug, Clone, Copy)]
+    struct Traffic {
+        busy_writes: (usize, usize),
+        /// `busy_writes` arrive once in this many ticks, and `low_rate_writes` in each.
+        burst_tick_count: usize,
+        low_rate_writes: (usize, usize),
+        queue_delay_ms: u64,
+        is_checkpoint_behind: bool,
+    }
+
+    const FLOOD: Traffic = Traffic {
+        busy_writes: (150, 2500),
+        burst_tick_count: 1,
+        low_rate_writes: (7, 300),
+        queue_delay_ms: 5,
+        is_checkpoint_behind: false,
+    };
+
+    fn assert_credit_reduction(traffic: Traffic, is_expected: bool) {
+        let mut admission = Admission::default();
+        for tick in 0..100 {
+            let Traffic { busy_writes: (busy_count, busy_bytes), low_rate_writes: (count, bytes), .. } =
+                traffic;
+            if tick % traffic.burst_tick_count == 0 {
+                (0..busy_count).for_each(|_| admission.load.record_write(busy_bytes, false));
+            }
+            for _ in 0..count {
+                admission.count_low_rate_write(true);
+                admission.load.record_write(bytes, true);
+            }
+            admission.load.record_turn(Duration::from_millis(traffic.queue_delay_ms));
+            admission.handle_tick(Duration::ZERO, traffic.is_checkpoint_behind);
+        }
+        let expected_credits =
+            if is_expected { 0..=255 } else { LeaderFeedback::MAX_CREDIT..=LeaderFeedback::MAX_CREDIT };
+        assert!(expected_credits.contains(&admission.credit), "credit {} for {traffic:?}", admission.credit);
+    }
+
     #[test]
     fn shorten_the_queue_for_low_rate_clients_beside_few_writes_of_several_kilobytes() {
-        for (byte_count, low_rate_write_count, is_reduced) in
-            [(300, 1, false), (2500, 1, true), (2500, 0, false)]
-        {
-            let mut admission = Admission::default();
-            for _ in 0..50 {
-                admission.load = TickLoad {
-                    write_count: 150,
-                    byte_count: 150 * byte_count,
-                    low_rate_write_count,
-                    ..TickLoad::default()
-                };
-                admission.load.record_turn(Duration::from_millis(5));
-                admission.handle_tick(Duration::ZERO);
-            }
-            assert_eq!(admission.credit < 256, is_reduced, "{byte_count} bytes");
-        }
+        assert_credit_reduction(FLOOD, true);
+        assert_credit_reduction(Traffic { busy_writes: (150, 300), ..FLOOD }, false);
+        assert_credit_reduction(Traffic { low_rate_writes: (0, 0), ..FLOOD }, false);
+    }
+
+    #[test]
+    fn keep_the_credit_low_between_bursts() {
+        assert_credit_reduction(Traffic { busy_writes: (400, 4000), burst_tick_count: 3, ..FLOOD }, true);
+    }
+
+    #[test]
+    fn count_the_bytes_of_busy_clients_that_gateways_do_not_pace() {
+        assert_credit_reduction(Traffic { busy_writes: (7, SMALL_BODY_BYTES), ..FLOOD }, true);
+        assert_credit_reduction(Traffic { busy_writes: (7, SMALL_BODY_BYTES + 1), ..FLOOD }, false);
+        assert_credit_reduction(
+            Traffic { busy_writes: (0, 0), low_rate_writes: (150, 4000), ..FLOOD },
+            false,
+        );
+    }
+
+    #[test]
+    fn keep_the_rest_of_the_unsaved_budget_for_low_rate_clients() {
+        let traffic = Traffic { queue_delay_ms: 0, is_checkpoint_behind: true, ..FLOOD };
+        assert_credit_reduction(traffic, true);
+        assert_credit_reduction(Traffic { is_checkpoint_behind: false, ..traffic }, false);
+        assert_credit_reduction(Traffic { low_rate_writes: (0, 0), ..traffic }, false);
+        assert_credit_reduction(Traffic { busy_writes: (600, 300), ..traffic }, false);
     }
 
     #[test]
@@ -291,7 +353,7 @@ mod tests {
             for _ in 0..50 {
                 admission.load = TickLoad { write_count: 400, ..TickLoad::default() };
                 admission.load.record_turn(Duration::from_millis(delay_ms));
-                admission.handle_tick(Duration::from_millis(20));
+                admission.handle_tick(Duration::from_millis(20), false);
             }
             assert_eq!(admission.credit, expected_credit);
         }
@@ -308,7 +370,7 @@ mod tests {
             (queued_count, previous_count) = (queued_count - write_count, write_count);
             admission.load = TickLoad { write_count, subscription_count: 1000, ..TickLoad::default() };
             admission.load.record_turn(Duration::from_millis(60));
-            admission.handle_tick(Duration::from_millis(20));
+            admission.handle_tick(Duration::from_millis(20), false);
         }
         assert_eq!(queued_count, 0, "writes wait for a credit of {}", admission.credit);
     }

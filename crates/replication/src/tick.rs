@@ -29,7 +29,9 @@ impl Shard {
         context.query_limits.handle_tick();
         context.postponement_budget.handle_tick();
         context.probe_nodes();
-        context.admission.handle_tick(context.condition.limits.cycle_length);
+        context
+            .admission
+            .handle_tick(context.condition.limits.cycle_length, context.memory.defers_bulk_writes());
         // The duration of a stored read proves nothing, because it may wait for the object store.
         if context.has_stored_reads() {
             self.wal.probe_disk(now);

@@ -294,8 +294,9 @@ impl RequestDispatcher {
         declared_length: Option<u64>,
     ) -> Result<RequestPermit, Problem> {
         if let Some(route) = request.route.as_ref().ok().filter(|route| route.adds_data()) {
-            let writer =
-                request.write_charge.insert(client.begin_write(request.subject_id, write_count)).get_writer();
+            let charge =
+                client.begin_write(request.subject_id, write_count, declared_length.unwrap_or(0) as usize);
+            let writer = request.write_charge.insert(charge).get_writer();
             self.service.metrics.busy_writes.add(usize::from(writer.class == ClientClass::Busy));
             if let Route::Stream(stream_request) = route {
                 request.refusal_delay = self.service.shed_request(stream_request, writer);
@@ -395,7 +396,7 @@ impl RequestDispatcher {
                 return Box::pin(async move {
                     let execution = pin!(async {
                         let items = prepare_batch(grant, &body, trace, &client)?;
-                        charge.iter_mut().for_each(|charge| charge.set_item_count(items.len()));
+                        charge.iter_mut().for_each(|charge| charge.set_size(items.len(), body.len()));
                         dispatcher.execute_batch(get_writer(charge.as_ref()), items, deadline, permit).await
                     });
                     dispatcher.finish_response(deadline.limit_request(false, execution).await, None, options)

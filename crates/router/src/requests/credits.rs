@@ -16,9 +16,11 @@ use crate::{RouteError, UnavailableCause};
 const INITIAL_CREDIT: u16 = 512;
 /// A write costs one unit of credit, and one more for each this many bytes.
 const UNIT_BYTES: usize = 2 << 10;
-/// A write of this many units is bulk. It needs no credit, and so cannot take it from small writes.
+/// A write of this many units is bulk. Those have a limit of their own, and so cannot take credit from small writes.
 const MIN_BULK_UNIT_COUNT: u16 = 16;
-/// No bulk write starts while those in flight to the node have this many units, which is 2 MiB.
+/// No bulk write starts while those in flight to the node have this many times its credit, so a leader can slow them.
+const BULK_CREDIT_FACTOR: usize = 2;
+/// Limits that number of units, to 2 MiB.
 const MAX_BULK_UNIT_COUNT: usize = 1024;
 /// An attempt returns its credit at this age, so that a group that cannot commit does not block the others.
 pub(super) const CREDIT_TIMEOUT: Millis = 500;
@@ -82,7 +84,8 @@ impl Balance {
     }
 
     fn blocks_bulk_write(&self, unit_count: u16) -> bool {
-        unit_count >= MIN_BULK_UNIT_COUNT && self.bulk_unit_count >= MAX_BULK_UNIT_COUNT
+        unit_count >= MIN_BULK_UNIT_COUNT
+            && self.bulk_unit_count >= MAX_BULK_UNIT_COUNT.min(BULK_CREDIT_FACTOR * usize::from(self.credit))
     }
 
     fn get_counter(&mut self, class: ClientClass, unit_count: u16) -> &mut usize {

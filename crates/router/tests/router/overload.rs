@@ -209,6 +209,21 @@ fn pass_bulk_writes_only_with_small_writes_to_other_streams() {
 }
 
 #[test]
+fn limit_bulk_writes_in_flight_by_the_credit() {
+    // Each write has 30 units.
+    for (credit, expected_count) in
+        [(LeaderFeedback::MIN_CREDIT, 2), (150, 10), (LeaderFeedback::MAX_CREDIT, 35)]
+    {
+        let mut harness = Harness::with_config(GROUP_COUNT, 1 << 30, 1);
+        let _first_write = start_write(&harness, "first", 1);
+        let requests = harness.take_requests();
+        grant_credit(&harness, &requests[0], credit);
+        let _writes: Vec<_> = list_names(50).map(|name| start_write(&harness, &name, 60_000)).collect();
+        assert_eq!(harness.take_requests().len(), expected_count, "credit {credit}");
+    }
+}
+
+#[test]
 fn refuse_nothing_for_a_pause_of_the_leader() {
     let mut overload = Overload::new();
     assert!(!overload.run_tick(list_names(20 * WINDOW_SIZE)).contains(&false));
