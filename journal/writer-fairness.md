@@ -62,11 +62,44 @@ Counting bytes was measured by itself with appends of 2.5 KB, and both generator
 Alternating runs varied by 30%, so the flood alone was measured on two single nodes at once, which swapped their cores. In 13 pairs, the new version stored 0.62-1.30 times as
 much, with a median of 0.97. Its extra poll of each connection is 1.5-2% of a profile. With 10,000 chat appends/s, the new functions are 0.5% of a profile.
 
+## Appends of several kilobytes
+
+The guess was that the chat shared the flood's schedule of `Retry-After`. But it also had a p99 of 1-7 s in runs without one refusal. It keeps one append in flight for each stream, so it
+falls behind once an append takes over 25 ms. A temporary log of one leader, five times a second, showed why its commits took that long:
+
+| Flood | Observation | Change in 49385e2e |
+|---|---|---|
+| 4 KB | The credit stayed at 400-900, with turns of 4-28 ms. Writes arrive in bursts, and a tick below the load threshold adds twice what a loaded one takes | The bytes are averaged over eight ticks, and count for the fast reduction too |
+| 60 KB | Such writes needed no credit, and the chat sent too many of the writes to count as a minority | Their limit is twice the credit, and the majority includes its bytes |
+| 60 KB | Unsaved changes reached their budget about once a second, and then all writes waited | Beside low-rate clients, a flood of bytes loses credit from half of that budget on |
+
+A source's account also counts each 2 KiB as a write, so that a flood on few streams is busy. The changes were not measured separately. The flood has another subject, and the load average was 20-115:
+
+| Flood | The chat's p99 before (ms) | After | Stored beside it, before and after (thousands/s) |
+|---|---|---|---|
+| 4 KB, alternating runs | 3,473, 2,834, 2,556 | 105, 668, 52 | 16.4, 16.4, 13.5; 16.1, 11.4, 15.5 |
+| 60 KB, alternating runs | 5,079, 4,456, 6,586 | 285, 30, 25 | 3.3, 2.9, 2.7; 2.8, 2.5, 2.8 |
+| 4 KB in batches | 1,720 | 62 | |
+| 2.5 KB; 16 KB; 60 KB on 200 streams; 100 KB | | 71; 43; 75; 40 | |
+| 1 MB | 29 | Not run | |
+| 4 KB over HTTP/1.1 | | 55 | |
+| 4 KB without tokens, from another address; from the same | | 189; 203, with three refused creations | |
+| Creations, empty; with 4 KB | | 58; 63 | |
+| The tester's script | 27, 28, 30 | 24-58 in eight runs | |
+
+The stored rates include the chat's 1,000/s. Alone, the flood of 60 KB stored 2,600-2,800/s before and 2,300-2,800/s after. Batched chat at 40,000/s had a p99 of 21, 696 and 23 ms before,
+and of 24, 34 and 1,892 ms after. At 80,000/s, which saturates these nodes, it stored 67,000-82,000/s before and 59,000-82,000/s after. Other work on the machine decided those runs.
+
+**What failed.** One variant ignored the bytes of appends below 1 KiB, to leave ordinary chat untouched. The tester's script then had 46-140 ms in four runs, and 5.5 and 6.7 s in two.
+Probably, slow cores then stay below the load threshold. A target for the commit time was not tried, because a long round trip would take all credit.
+
 ## What remains
 
 - Programs with one subject or address whose connections have the same concurrency share a pool, as before.
 - A source gets one turn for each of its pools, of which it can have eight. A client with many subjects or addresses counts as many.
 - A connection's first write is not scheduled, and a connection that carries several subjects waits in the pool of its last write.
-- Beside a flood of appends of several kilobytes, a few of the other writers' appends still get 503. All writers share one schedule of `Retry-After`, which the flood extends to 7 s. That is the
-  likely cause of the p99 of 16-27 s, and was not confirmed. A schedule for each class is the next thing to try.
+- Under one subject, the flood of small appends gives the chat a p99 of 0.8 s, and of 9 s with 32 requests on each connection.
+- The credit stops falling at about 13 MB/s for each leader's shard, and it does not follow the disk's latency. A slower disk was not tested.
+- All writers share one schedule of `Retry-After`, and a leader's one queue for an exhausted budget.
+- Many streams that together fill the disk get every writer refused. That happened with a `tmpfs` of 4 GB.
 - Writes above 64 KiB, the memory of waiting writes, and a saturated disk are not shared by source.
