@@ -1,6 +1,7 @@
 //! Everything in one run, and the phases of a run.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -260,31 +261,23 @@ impl Cluster {
         self.list_serving_processes().iter().for_each(|process| count_product_paths(process));
     }
 
-    /// With tiny budgets and a slow store, an erasure round can still advance at the end of [`RECOVERY_TIMEOUT`]. Only the
-    /// checks for unsaved bytes and unreferenced objects then get [`ERASURE_ROUND_TIMEOUT`] more.
+    /// With tiny budgets and a slow store, a group's erasure round can still advance at the end of [`RECOVERY_TIMEOUT`]. Only
+    /// the checks for its unreferenced objects and its nodes' unsaved bytes then get [`ERASURE_ROUND_TIMEOUT`] more.
     async fn wait_until_settled(&self) {
         let last_window_time = Instant::now() + RECOVERY_TIMEOUT - ERASURE_PROGRESS_WINDOW;
-        let (mut previous_erased_count, mut has_settled) = (None, false);
+        let (mut initial_progress, mut has_settled) = (BTreeMap::new(), false);
         let check_recovery = || {
             let result = self.invariants.check_settled(self);
             has_settled = result.is_ok();
             if has_settled || Instant::now() < last_window_time {
                 return result;
             }
-            let erased_count = self.count_erased_objects();
-            let is_erasing = erased_count > *previous_erased_count.get_or_insert(erased_count);
-            if is_erasing { self.invariants.check_settled_during_erasure(self) } else { result }
+            self.invariants.check_settled_during_erasure(self, &mut initial_progress)
         };
         wait_until("recovery", RECOVERY_TIMEOUT, check_recovery).await;
         if !has_settled {
             wait_until("erasure", ERASURE_ROUND_TIMEOUT, || self.invariants.check_settled(self)).await;
         }
-    }
-
-    fn count_erased_objects(&self) -> u64 {
-        let processes = self.list_serving_processes();
-        let counters = processes.iter().flat_map(|process| process.get_node().list_tiering_counters());
-        counters.filter(|(name, ..)| *name == "erased_objects").map(|(.., count)| count).sum()
     }
 }
 

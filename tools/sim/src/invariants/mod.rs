@@ -14,11 +14,12 @@ mod replica_reads;
 mod verdicts;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use tailwater_replica_store::GroupView;
 use tailwater_replication::GroupStatus;
+use tailwater_streams::ErasureProgress;
 use tailwater_types::{GroupId, Message, NodeId};
 
 pub(crate) use self::verdicts::check_verdicts;
@@ -99,13 +100,21 @@ impl Invariants {
         self.check_settled_state(cluster, ClusterState::collect(cluster)?)
     }
 
-    /// Like [`Self::check_settled`], but a running erasure round's entries may await their checkpoint, and its objects their
-    /// commit or deletion.
-    pub fn check_settled_during_erasure(&self, cluster: &Cluster) -> Result<(), String> {
-        self.check_settled_state(
-            cluster,
-            ClusterState { is_erasing: true, ..ClusterState::collect(cluster)? },
-        )
+    /// Like [`Self::check_settled`], except for the groups whose erasure round has advanced since `initial_progress`, which the
+    /// first call fills. Their entries may await their checkpoint, and their objects their commit or deletion.
+    pub fn check_settled_during_erasure(
+        &self,
+        cluster: &Cluster,
+        initial_progress: &mut BTreeMap<GroupId, ErasureProgress>,
+    ) -> Result<(), String> {
+        let mut state = ClusterState::collect(cluster)?;
+        for (&group, replicas) in &state.groups {
+            let Some(header) = replicas[0].view.get_header() else { continue };
+            if *initial_progress.entry(group).or_insert_with(|| header.erasure.clone()) != header.erasure {
+                state.erasing_groups.insert(group);
+            }
+        }
+        self.check_settled_state(cluster, state)
     }
 
     fn check_settled_state(&self, cluster: &Cluster, state: ClusterState) -> Result<(), String> {
@@ -123,12 +132,12 @@ struct ReplicaState {
 struct ClusterState {
     nodes: Vec<(Rc<Process>, Rc<Sample>)>,
     groups: BTreeMap<GroupId, Vec<ReplicaState>>,
-    is_erasing: bool,
+    erasing_groups: BTreeSet<GroupId>,
 }
 
 impl ClusterState {
     fn collect(cluster: &Cluster) -> Result<Self, String> {
-        let mut state = Self { nodes: Vec::new(), groups: BTreeMap::new(), is_erasing: false };
+        let mut state = Self { nodes: Vec::new(), groups: BTreeMap::new(), erasing_groups: BTreeSet::new() };
         for machine in cluster.list_machines() {
             let node = machine.id;
             let process =

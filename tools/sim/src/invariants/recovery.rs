@@ -43,10 +43,11 @@ impl Invariant for Recovery {
                     "node {node} leaks {router:?}"
                 );
             }
+            let is_erasing = sample.groups.iter().any(|status| state.erasing_groups.contains(&status.group));
             for shard in &stats.shards {
                 require!(
                     shard.subscription_count + shard.log_bytes == 0
-                        && (shard.unsaved_bytes == 0 || state.is_erasing),
+                        && (shard.unsaved_bytes == 0 || is_erasing),
                     "node {node} leaks {shard:?}"
                 );
             }
