@@ -61,14 +61,19 @@ fn open_many_tails(node_url: &str) -> impl Iterator<Item = String> + use<> {
     BufReader::new(socket).lines().map_while(Result::ok)
 }
 
+/// A node that knows no ready peer keeps its tails, and stops at once.
+fn wait_until_first_node_knows_ready_peer(cluster: &TestCluster) {
+    wait_until("node 0 knows a ready peer", || {
+        fetch_json(cluster, 0, "/v1/routes")["nodes"][1]["ready"] == true
+    });
+}
+
 #[test]
 fn serve_remaining_tails_while_stopping_node_ends_others() {
     const RESPONSE_COUNT: usize = 16;
     let mut cluster = start_cluster(ClusterOptions::default().with_setting("http.shutdown_delay", "0s"));
     let mut stream = RecordedStream::create(&cluster, 0, "chat");
-    wait_until("node 0 knows a ready peer", || {
-        fetch_json(&cluster, 0, "/v1/routes")["nodes"][1]["ready"] == true
-    });
+    wait_until_first_node_knows_ready_peer(&cluster);
     let (sender, has_delivery) = mpsc::channel();
     for _ in 0..RESPONSE_COUNT {
         let (sender, mut lines) = (sender.clone(), open_many_tails(cluster.get_node_url(0)));
@@ -91,6 +96,7 @@ fn lead_until_tails_have_left_and_route_new_tails_to_replica_with_fewest() {
     let mut cluster = start_cluster(ClusterOptions::default().with_setting("http.shutdown_delay", "0s"));
     let mut stream = RecordedStream::create(&cluster, 0, "chat");
     wait_until_leaders_balanced(&cluster);
+    wait_until_first_node_knows_ready_peer(&cluster);
     // The drain ends three responses in two seconds.
     for node_index in [0; 16].into_iter().chain([1; 2]) {
         let lines = open_many_tails(cluster.get_node_url(node_index));
