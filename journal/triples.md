@@ -81,7 +81,7 @@ In the controllers' test, a node that saturates at half of its share settles bel
 
 In the scenario `triples-weights`, no weight falls while a zone is down or returns, and a node whose links get 10 ms of delay sheds all but at most three of its eight groups.
 Its first version demanded a weight that never rises, and then one that stays at most 8. Both were wrong: a node with fewer than two of these groups commits too little to measure its delay,
-so it raises its weight until it has another group, as in cells. The scenario now counts groups.
+so it raises its weight until it has another group, as in cells. The scenario now counts groups, and [that limit is wrong for some seeds too](bugs/triples-weights-group-limit.md).
 
 **No local run on real processes has lowered a weight.** Nine nodes at 1,500 appends/s kept all weights through a zone's crash and restart, but also while one was stopped for 70-87% of the time, in pauses of 8-16 ms.
 Its commit delay was not recorded, so the cause is unknown: the commits may have been too few or too short to count.
