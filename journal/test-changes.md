@@ -1389,7 +1389,8 @@ An independent tester (a model) read the changes to existing tests, the harness,
 | "Only the leader proposes" is judged at the node's next sample | Stricter about recovered groups. It misses a process that ends before that sample. Release 0.4 had no such check |
 | Python's `close(timeout_seconds=0)`, the replaced expected failure, and `append --fence` | As strict or stricter. Release 0.4 sent no barrier from `append` either |
 | The TypeScript manifests are compared in more fields | Stricter |
-| The simulator's last check waits for a running erasure round | **As strict about leaks, but not about time, and not restored.** Every condition must still hold in the end, and the manual gives a round no limit of 120 s. But a round may now be three times as slow. At that commit, any node's erasure extended both checks for all groups. Now a group's own progress extends only its objects' check, and that of its nodes' unsaved bytes |
+| The drain's process test first waits until its node knows a ready peer | Not checked independently. Without one, a node keeps its tails and stops at once, which failed one run in eleven. Its assertions are the same |
+| The simulator's last check waits for a running erasure round | **As strict about leaks, but not about time, and not restored.** Every condition must still hold in the end, and the manual gives a round no limit of 120 s. But a round may now be three times as slow. At that commit, any node's erasure extended both checks for all groups. Now a group's own progress extends only its objects' check, and that of its nodes' unsaved bytes. A second tester confirmed that, and that the round may stall within the extension |
 
 That tester also [extended the promise check](promise-check-of-replica-reads.md), which CI runs with more lifecycles and the same faults. A full run's seed now gives another schedule, with a rolling restart.
 Its `deadlines` check counts reads too. `answer_time` now times only the first event of an SSE response, which changes nothing for the earlier responses of at most 4 s.
