@@ -166,6 +166,7 @@ Some entries end with "Rules in detail": the current rules for rare cases, which
 | [Comparison with peers](comparison-with-peers.md) | Tailwater, NATS JetStream, Valkey, Ursula and Electric's server on the same machine |
 | [Cost of release 0.3](cost-of-release-0.3.md) | The small cluster beside release 0.2 and the first version, and where the added CPU time goes |
 | [Cost of release 0.4](cost-of-release-0.4.md) | Its fixes beside release 0.3, on three small nodes |
+| [Cost of reads at replicas](cost-of-replica-reads.md) | The small cluster, restarts and a power loss, beside release 0.4 |
 | [Capacity and cost](cost-model.md) | Unit costs, 20 million streams, heavy clients, and the price of a large service |
 | [Latency benchmark](latency-benchmark.md) | A slow node on one machine, and how clients leave a silent one |
 | [Load generator](load-generator.md) | An HTTP client that costs less than the server |
