@@ -1366,7 +1366,8 @@ The simulator's checks, the fault harness, the promise check and the load genera
 | `exclude_the_append_of_a_killed_command_in_the_next_append_command` became `..._in_an_append_command_with_fence` | The default barrier [starved other producers](bugs/automatic-barriers-starve-producers.md). The test makes the same checks with `--fence`, and expects no barrier without it |
 
 `archive-churn` seed 13 of c81e9a02 reported unsaved bytes as a leak, 120 s after its faults. A single voter with a budget of 3.6 KB and a store latency of up to 417 ms was erasing 1,193 objects, and that round, whose
-deadline was seven days, ended after 180 s. So if a round still replaces objects in the last 10 s of the 120, that check and the one for unreferenced objects get 240 s more. All other conditions keep their 120 s.
+deadline was seven days, ended after 180 s. b0611bd0 gave such rounds 240 s more. That was wrong: the failure is [an open bug](bugs/erasure-backlog-outlasts-check.md), and the longer limit also hid that bug's own test.
+The check is again that of release 0.4. The bug is not fixed, so seed 13 now runs as an expected failure, and the other 23 seeds must pass. **That is one passing seed fewer,** and was not checked independently.
 
 ### Verdicts
 
@@ -1390,7 +1391,7 @@ An independent tester (a model) read the changes to existing tests, the harness,
 | Python's `close(timeout_seconds=0)`, the replaced expected failure, and `append --fence` | As strict or stricter. Release 0.4 sent no barrier from `append` either |
 | The TypeScript manifests are compared in more fields | Stricter |
 | The drain's process test first waits until its node knows a ready peer | Not checked independently. Without one, a node keeps its tails and stops at once, which failed one run in eleven. Its assertions are the same |
-| The simulator's last check waits for a running erasure round | **As strict about leaks, but not about time, and not restored.** Every condition must still hold in the end, and the manual gives a round no limit of 120 s. But a round may now be three times as slow. At that commit, any node's erasure extended both checks for all groups. Now a group's own progress extends only its objects' check, and that of its nodes' unsaved bytes. A second tester confirmed that, and that the round may stall within the extension |
+| The simulator's last check waits for a running erasure round | **Weaker about time, and restored.** A round could be three times as slow |
 
 That tester also [extended the promise check](promise-check-of-replica-reads.md), which CI runs with more lifecycles and the same faults. A full run's seed now gives another schedule, with a rolling restart.
 Its `deadlines` check counts reads too. `answer_time` now times only the first event of an SSE response, which changes nothing for the earlier responses of at most 4 s.

@@ -20,6 +20,9 @@ eca25166, so nothing points to a commit after d1f6065f. It was not bisected, bec
 
 It was the only failure in seeds 72000000-72025999: 5,000 at 982d7f83, 15,000 at c710b84f and 6,000 at b5165cea.
 
+Seed 13 of `archive-churn` fails in this way at c81e9a02, where new settings and faults have changed its random draws. A single voter with a budget of 3.6 KB and a store latency of up to 417 ms erases 1,193 objects in 180 s.
+`finish_erasure_round_of_small_objects_on_slow_store` runs it, and is expected to fail until its draws change or this is fixed.
+
 ## Attempts
 
 The swarm was restricted to one group, no faults, 90 s of fast clients with deletions, store delays of 0.35-0.5 s, and a budget for rewrites below 8 KiB. Times are until the final check had passed, in 120 seeds.

@@ -1,7 +1,6 @@
 //! Everything in one run, and the phases of a run.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,8 +27,6 @@ use crate::workloads::{append_to_every_stream, read_back_every_stream};
 
 /// How long any step of recovery may take once faults have stopped.
 pub(crate) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
-const ERASURE_ROUND_TIMEOUT: Duration = Duration::from_secs(240);
-const ERASURE_PROGRESS_WINDOW: Duration = Duration::from_secs(10);
 
 pub(crate) struct Cluster {
     pub settings: Settings,
@@ -255,29 +252,10 @@ impl Cluster {
         self.clients_ended.raise();
         join_tasks(&self.client_tasks, "clients").await;
         append_to_every_stream(self).await;
-        self.wait_until_settled().await;
+        wait_until("recovery", RECOVERY_TIMEOUT, || self.invariants.check_settled(self)).await;
         read_back_every_stream(self).await;
         self.streams.borrow().iter().for_each(|stream| stream.model.borrow().check_records());
         self.list_serving_processes().iter().for_each(|process| count_product_paths(process));
-    }
-
-    /// With tiny budgets and a slow store, a group's erasure round can still advance at the end of [`RECOVERY_TIMEOUT`]. Only
-    /// the checks for its unreferenced objects and its nodes' unsaved bytes then get [`ERASURE_ROUND_TIMEOUT`] more.
-    async fn wait_until_settled(&self) {
-        let last_window_time = Instant::now() + RECOVERY_TIMEOUT - ERASURE_PROGRESS_WINDOW;
-        let (mut initial_progress, mut has_settled) = (BTreeMap::new(), false);
-        let check_recovery = || {
-            let result = self.invariants.check_settled(self);
-            has_settled = result.is_ok();
-            if has_settled || Instant::now() < last_window_time {
-                return result;
-            }
-            self.invariants.check_settled_during_erasure(self, &mut initial_progress)
-        };
-        wait_until("recovery", RECOVERY_TIMEOUT, check_recovery).await;
-        if !has_settled {
-            wait_until("erasure", ERASURE_ROUND_TIMEOUT, || self.invariants.check_settled(self)).await;
-        }
     }
 }
 

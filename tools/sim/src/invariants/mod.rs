@@ -14,12 +14,11 @@ mod replica_reads;
 mod verdicts;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tailwater_replica_store::GroupView;
 use tailwater_replication::GroupStatus;
-use tailwater_streams::ErasureProgress;
 use tailwater_types::{GroupId, Message, NodeId};
 
 pub(crate) use self::verdicts::check_verdicts;
@@ -97,27 +96,7 @@ impl Invariants {
     }
 
     pub fn check_settled(&self, cluster: &Cluster) -> Result<(), String> {
-        self.check_settled_state(cluster, ClusterState::collect(cluster)?)
-    }
-
-    /// Like [`Self::check_settled`], except for the groups whose erasure round has advanced since `initial_progress`, which the
-    /// first call fills. Their entries may await their checkpoint, and their objects their commit or deletion.
-    pub fn check_settled_during_erasure(
-        &self,
-        cluster: &Cluster,
-        initial_progress: &mut BTreeMap<GroupId, ErasureProgress>,
-    ) -> Result<(), String> {
-        let mut state = ClusterState::collect(cluster)?;
-        for (&group, replicas) in &state.groups {
-            let Some(header) = replicas[0].view.get_header() else { continue };
-            if *initial_progress.entry(group).or_insert_with(|| header.erasure.clone()) != header.erasure {
-                state.erasing_groups.insert(group);
-            }
-        }
-        self.check_settled_state(cluster, state)
-    }
-
-    fn check_settled_state(&self, cluster: &Cluster, state: ClusterState) -> Result<(), String> {
+        let state = ClusterState::collect(cluster)?;
         self.0.borrow_mut().iter_mut().try_for_each(|invariant| invariant.check_settled(cluster, &state))
     }
 }
@@ -132,12 +111,11 @@ struct ReplicaState {
 struct ClusterState {
     nodes: Vec<(Rc<Process>, Rc<Sample>)>,
     groups: BTreeMap<GroupId, Vec<ReplicaState>>,
-    erasing_groups: BTreeSet<GroupId>,
 }
 
 impl ClusterState {
     fn collect(cluster: &Cluster) -> Result<Self, String> {
-        let mut state = Self { nodes: Vec::new(), groups: BTreeMap::new(), erasing_groups: BTreeSet::new() };
+        let mut state = Self { nodes: Vec::new(), groups: BTreeMap::new() };
         for machine in cluster.list_machines() {
             let node = machine.id;
             let process =

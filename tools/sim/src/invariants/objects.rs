@@ -7,7 +7,7 @@ use tailwater_replica_store::GroupView;
 use tailwater_streams::archive::{list_dead_runs, list_live_tables, list_tables};
 use tailwater_streams::find_object;
 use tailwater_testkit::BucketCensus;
-use tailwater_tiering::{format_object_path, parse_object_path};
+use tailwater_tiering::format_object_path;
 use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, SegmentId};
 
 use super::{ClusterState, Invariant, require};
@@ -61,13 +61,9 @@ impl Invariant for Objects {
             referenced_paths.extend(tables.map(|table| format_object_path(cluster_id, group, table.key)));
         }
         if cluster.settings.node.lifecycle.gc_interval < RECOVERY_TIMEOUT {
-            let is_settled = |path: &&Path| {
-                parse_object_path(path).is_none_or(|(_, group, _)| !state.erasing_groups.contains(&group))
-            };
-            let pending_puts: Vec<_> = bucket.pending_puts.keys().filter(is_settled).collect();
-            require!(pending_puts.is_empty(), "PUTs are in flight: {pending_puts:?}");
+            require!(bucket.pending_puts.is_empty(), "PUTs are in flight: {:?}", bucket.pending_puts);
             let prefix = Path::from(cluster_id.to_string());
-            let other_paths: Vec<_> = (bucket.objects.keys().filter(is_settled))
+            let other_paths: Vec<_> = (bucket.objects.keys())
                 .filter(|path| path.prefix_matches(&prefix) && !referenced_paths.contains(*path))
                 .map(Path::as_ref)
                 .collect();

@@ -43,11 +43,9 @@ impl Invariant for Recovery {
                     "node {node} leaks {router:?}"
                 );
             }
-            let is_erasing = sample.groups.iter().any(|status| state.erasing_groups.contains(&status.group));
             for shard in &stats.shards {
                 require!(
-                    shard.subscription_count + shard.log_bytes == 0
-                        && (shard.unsaved_bytes == 0 || is_erasing),
+                    shard.subscription_count + shard.log_bytes + shard.unsaved_bytes == 0,
                     "node {node} leaks {shard:?}"
                 );
             }
