@@ -4,7 +4,7 @@
 
 Since release 0.4 (5b9a81a1), [followers serve reads and tails](replica-reads.md), writers are classified for fairness, and replicas fill a cache of receipts.
 Together they may cost at most 10% of that release's figures. They were timed only together, as plain release builds, on virtual machines with 32 AMD EPYC cores.
-The credit change of 49385e2e and later commits were not timed, nor was the first version.
+The later [credit change](#the-credit-change) was timed against its parent. The first version was not timed.
 
 ## Three small nodes
 
@@ -106,3 +106,17 @@ Two more scripts of an independent tester (a model) passed on 0c8aca54, in one r
 
 - Beside a flood of 200,000 appends/s on many connections, to three one-core nodes, 1,000 chat appends/s had a p99 of 19 ms. The limit is 500 ms.
 - While the store stalled, one stream could fill only 32 MiB of a hot budget of 64 MiB, and none of 200 other streams' appends was refused.
+
+## The credit change
+
+49385e2e makes credit follow the bytes of busy clients. It alternated three times with its parent, each with its own generator, on a quiet host.
+
+| Scenario | Figure | 4283a598 | 49385e2e |
+|---|---|---|---|
+| `routed-100000` | p99 (ms) | 11.6, 9.5, 8.5 | 8.6, 10.0, 9.5 |
+| | CPU (µs) | 41.6, 40.4, 39.6 | 39.2, 42.4, 41.7 |
+| `routed-340000` | Stored (thousands/s) | 253, 233, 244 | 253, 236, **192** |
+| | Retries | 1,916, 0, 0 | **19,262, 29,390, 12,599** |
+| | `late_delivery` violations | 59, 346, 167 | 294, 538, 493 |
+
+Below saturation it has no measurable cost. In an overload it causes retries, and one run stored a fifth less. Neither was examined.
